@@ -1,8 +1,8 @@
 #include "strategies/bundled.h"
 
 #include "base/error.h"
-#include "base/suggestion.h"
-#include "base/units.h"
+#include "base/text/suggestion.h"
+#include "base/text/units.h"
 #include "strategies/factories.h"
 
 namespace lomond {

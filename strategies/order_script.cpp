@@ -2,11 +2,11 @@
 
 #include <unordered_map>
 
-#include "base/csv.h"
 #include "base/error.h"
-#include "base/suggestion.h"
-#include "base/text.h"
-#include "base/units.h"
+#include "base/text/csv.h"
+#include "base/text/suggestion.h"
+#include "base/text/text.h"
+#include "base/text/units.h"
 
 namespace lomond {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/run_argument.h"
-#include "parity/source/bundle.h"
 #include "parity/source/session_scan.h"
+#include "parity/stored_run/bundle.h"
 
 namespace lomond {
 namespace {

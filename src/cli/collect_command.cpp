@@ -12,7 +12,7 @@
 #include "journal/directory/collected_copy.h"
 #include "journal/directory/directory_store.h"
 #include "journal/storage/file_disk.h"
-#include "parity/source/run_reader.h"
+#include "parity/stored_run/run_reader.h"
 #include "run_store/remote_journal.h"
 #include "run_store/run_deletion.h"
 #include "run_store/strategy_outputs.h"

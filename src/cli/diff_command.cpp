@@ -1,6 +1,6 @@
 #include "base/parallel.h"
-#include "base/suggestion.h"
-#include "base/text.h"
+#include "base/text/suggestion.h"
+#include "base/text/text.h"
 #include "cli/run_argument.h"
 #include "parity/compare/child_replayer.h"
 #include "parity/report/comparison_output.h"

@@ -1,7 +1,7 @@
 #include <unistd.h>
 
 #include "base/allocator.h"
-#include "base/suggestion.h"
+#include "base/text/suggestion.h"
 #include "cli/run_argument.h"
 #include "parity/export/export.h"
 

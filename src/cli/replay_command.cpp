@@ -1,4 +1,4 @@
-#include "base/units.h"
+#include "base/text/units.h"
 #include "cli/exit_guard.h"
 #include "cli/run_argument.h"
 #include "parity/compare/comparison.h"

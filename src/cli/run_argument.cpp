@@ -1,8 +1,8 @@
 #include "cli/run_argument.h"
 
-#include "base/suggestion.h"
+#include "base/text/suggestion.h"
 #include "parity/report/html_report.h"
-#include "parity/source/bundle.h"
+#include "parity/stored_run/bundle.h"
 #include "run_store/open_run.h"
 
 namespace lomond {

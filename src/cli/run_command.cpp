@@ -2,7 +2,7 @@
 #include <future>
 
 #include "base/diagnostic.h"
-#include "base/units.h"
+#include "base/text/units.h"
 #include "cli/earlier_feed.h"
 #include "cli/exit_status.h"
 #include "cli/remote_evaluator.h"
@@ -11,7 +11,7 @@
 #include "cluster/launcher/launcher.h"
 #include "cluster/launcher/progress/profile_recorder.h"
 #include "feed/sequencer/feed_writer.h"
-#include "io/network_namespace.h"
+#include "io/network/network_namespace.h"
 #include "parity/report/previous_run.h"
 #include "parity/report/run_evaluator.h"
 #include "parity/report/run_results.h"

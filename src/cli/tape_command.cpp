@@ -3,8 +3,8 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
-#include "base/text.h"
-#include "base/units.h"
+#include "base/text/text.h"
+#include "base/text/units.h"
 #include "cli/command.h"
 #include "protocol/itch.h"
 #include "tape/generator/tape_generator.h"

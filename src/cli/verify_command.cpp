@@ -4,7 +4,7 @@
 #include "journal/directory/collected_copy.h"
 #include "journal/directory/directory_store.h"
 #include "parity/report/comparison_output.h"
-#include "parity/source/bundle.h"
+#include "parity/stored_run/bundle.h"
 #include "parity/verify/verification.h"
 #include "run_store/remote_journal.h"
 

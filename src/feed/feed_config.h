@@ -2,7 +2,7 @@
 #pragma once
 
 #include "feed/storage/manifest.h"
-#include "io/socket.h"
+#include "io/network/socket.h"
 
 namespace lomond {
 

@@ -3,7 +3,7 @@
 
 #include <stop_token>
 
-#include "io/channel.h"
+#include "io/network/channel.h"
 #include "journal/stream_groups.h"
 
 namespace lomond {

@@ -1,7 +1,7 @@
 // Reads all sessions of one path together with the tape.
 #pragma once
 
-#include "parity/source/run_reader.h"
+#include "parity/stored_run/run_reader.h"
 #include "portfolio/firm_ledger.h"
 
 namespace lomond {

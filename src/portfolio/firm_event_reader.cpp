@@ -1,6 +1,6 @@
 #include "portfolio/firm_event_reader.h"
 
-#include "parity/source/session_coverage.h"
+#include "parity/stored_run/session_coverage.h"
 
 namespace lomond {
 

@@ -1,6 +1,6 @@
 #include "portfolio/portfolio_output.h"
 
-#include "base/units.h"
+#include "base/text/units.h"
 #include "parity/report/comparison_output.h"
 
 namespace lomond {

@@ -4,7 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "parity/compare/share_pairing.h"
+#include "parity/difference/share_pairing.h"
 #include "production/production_session.h"
 
 namespace lomond {

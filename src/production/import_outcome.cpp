@@ -1,7 +1,7 @@
 #include "production/import_outcome.h"
 
 #include "base/embedded_file.h"
-#include "base/units.h"
+#include "base/text/units.h"
 #include "parity/report/comparison_output.h"
 #include "parity/report/run_outcome.h"
 #include "parity/report/template.h"

@@ -1,7 +1,7 @@
 #include "production/measured_delays.h"
 
 #include "base/hash.h"
-#include "base/units.h"
+#include "base/text/units.h"
 
 namespace lomond {
 namespace {

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "adapters/session/client_digests.h"
-#include "base/text.h"
-#include "base/units.h"
+#include "base/text/text.h"
+#include "base/text/units.h"
 #include "production/capture/captured_message.h"
 #include "protocol/ouch_fields.h"
 #include "venue/report_codes.h"

@@ -2,7 +2,7 @@
 
 #include "adapters/session/client_tokens.h"
 #include "feed/storage/journal_slice_source.h"
-#include "parity/source/run_reader.h"
+#include "parity/stored_run/run_reader.h"
 #include "production/imported_stream.h"
 #include "venue/session_venue.h"
 

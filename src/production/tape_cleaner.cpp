@@ -7,8 +7,8 @@
 #include <deque>
 #include <queue>
 
-#include "base/text.h"
-#include "base/units.h"
+#include "base/text/text.h"
+#include "base/text/units.h"
 #include "protocol/itch.h"
 #include "tape/generator/segment_compression.h"
 #include "tape/tape_reader.h"

@@ -4,10 +4,10 @@
 #include <cmath>
 #include <numeric>
 
-#include "base/csv.h"
-#include "base/suggestion.h"
-#include "base/text.h"
-#include "base/units.h"
+#include "base/text/csv.h"
+#include "base/text/suggestion.h"
+#include "base/text/text.h"
+#include "base/text/units.h"
 #include "runtime/stream/shared_inputs.h"
 
 namespace lomond {

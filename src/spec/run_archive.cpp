@@ -7,7 +7,7 @@
 #include "base/diagnostic.h"
 #include "base/hash.h"
 #include "base/parallel.h"
-#include "io/channel.h"
+#include "io/network/channel.h"
 #include "journal/directory/directory_store.h"
 #include "spec/remote_run_index.h"
 #include "spec/run_lock.h"

@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "base/suggestion.h"
-#include "base/text.h"
-#include "base/units.h"
+#include "base/text/suggestion.h"
+#include "base/text/text.h"
+#include "base/text/units.h"
 #include "spec/strategy_selection.h"
 #include "spec/strategy_spec.h"
 

@@ -3,7 +3,7 @@
 #include <fnmatch.h>
 
 #include "base/error.h"
-#include "base/suggestion.h"
+#include "base/text/suggestion.h"
 
 namespace lomond {
 

@@ -6,8 +6,8 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
-#include "base/text.h"
-#include "base/units.h"
+#include "base/text/text.h"
+#include "base/text/units.h"
 #include "spec/environment_spec.h"
 #include "spec/strategy_count.h"
 #include "strategies/bundled.h"

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "base/error.h"
-#include "base/suggestion.h"
-#include "base/units.h"
+#include "base/text/suggestion.h"
+#include "base/text/units.h"
 #include "feed/storage/journal_chunk_source.h"
 #include "protocol/itch.h"
 #include "strategies/order_script.h"

@@ -7,7 +7,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/parallel.h"
-#include "io/wait_monitor.h"
+#include "io/network/wait_monitor.h"
 #include "tape/tape_digest.h"
 
 namespace lomond {

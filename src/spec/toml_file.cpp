@@ -17,7 +17,7 @@
 
 #include <sstream>
 
-#include "base/text.h"
+#include "base/text/text.h"
 #include "spec/toml_value.h"
 
 namespace lomond {

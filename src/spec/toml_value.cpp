@@ -1,8 +1,8 @@
 #include "spec/toml_value.h"
 
-#include "base/suggestion.h"
-#include "base/text.h"
-#include "base/units.h"
+#include "base/text/suggestion.h"
+#include "base/text/text.h"
+#include "base/text/units.h"
 
 namespace lomond {
 

@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "base/diagnostic.h"
-#include "base/text.h"
+#include "base/text/text.h"
 #include "io/process.h"
 #include "telemetry/run_profile.h"
 #include "telemetry/run_status.h"

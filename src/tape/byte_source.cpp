@@ -10,7 +10,7 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "io/wait_monitor.h"
+#include "io/network/wait_monitor.h"
 #include "tape/capture_file.h"
 #include "tape/capture_source.h"
 

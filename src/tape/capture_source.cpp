@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "base/text.h"
+#include "base/text/text.h"
 #include "protocol/itch.h"
 #include "protocol/moldudp64.h"
 #include "tape/packet_capture.h"

@@ -1,7 +1,7 @@
 #include "tape/tape_reader.h"
 
 #include "base/error.h"
-#include "base/units.h"
+#include "base/text/units.h"
 #include "protocol/itch.h"
 
 namespace lomond {

@@ -4,7 +4,7 @@
 #include <list>
 
 #include "base/error.h"
-#include "io/connection.h"
+#include "io/network/connection.h"
 
 namespace lomond {
 

@@ -1,6 +1,6 @@
 #include "telemetry/run_status.h"
 
-#include "base/units.h"
+#include "base/text/units.h"
 #include "spec/run_lock.h"
 
 namespace lomond {

@@ -3,7 +3,7 @@
 
 #include "adapters/session/client_session.h"
 #include "adapters/session/watermark_protocol.h"
-#include "base/csv.h"
+#include "base/text/csv.h"
 #include "feed/sequencer/slice_cutter.h"
 #include "feed/storage/chunk_codec.h"
 #include "io/temporary_directory.h"

@@ -7,7 +7,7 @@
 #include <fstream>
 
 #include "base/parallel.h"
-#include "base/units.h"
+#include "base/text/units.h"
 #include "runtime/strategy/error_recording.h"
 #include "strategy_package/strategy_loader.h"
 

@@ -3,7 +3,7 @@
 
 #include "adapters/session/watermark_protocol.h"
 #include "base/counters.h"
-#include "io/blocking_connection.h"
+#include "io/network/blocking_connection.h"
 
 namespace lomond {
 

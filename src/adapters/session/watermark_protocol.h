@@ -3,7 +3,7 @@
 #pragma once
 
 #include "adapters/session/venue_link.h"
-#include "io/channel.h"
+#include "io/network/channel.h"
 #include "protocol/soupbintcp.h"
 
 namespace lomond {

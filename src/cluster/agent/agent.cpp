@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "base/parallel.h"
-#include "base/suggestion.h"
+#include "base/text/suggestion.h"
 #include "cluster/agent/joined_launch.h"
 #include "cluster/agent/remote_task.h"
 #include "cluster/supervisor/supervisor.h"

@@ -1,7 +1,7 @@
 #include "cluster/agent/credentials.h"
 
 #include "adapters/session/watermark_protocol.h"
-#include "base/text.h"
+#include "base/text/text.h"
 
 namespace lomond {
 namespace {

@@ -8,7 +8,7 @@
 #include "cluster/agent/session_load_meter.h"
 #include "cluster/controller/control_peer.h"
 #include "cluster/supervisor/supervisor.h"
-#include "io/tcp_monitor.h"
+#include "io/network/tcp_monitor.h"
 
 namespace lomond {
 

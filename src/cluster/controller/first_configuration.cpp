@@ -1,6 +1,6 @@
 #include "cluster/controller/first_configuration.h"
 
-#include "base/suggestion.h"
+#include "base/text/suggestion.h"
 #include "cluster/controller/membership_policy.h"
 #include "cluster/controller/node_policy.h"
 #include "cluster/controller/recomputation.h"

@@ -1,7 +1,7 @@
 #include "cluster/launcher/fault_schedule.h"
 
 #include "base/hash.h"
-#include "base/suggestion.h"
+#include "base/text/suggestion.h"
 
 namespace lomond {
 namespace {

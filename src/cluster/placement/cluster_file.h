@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/placement/topology.h"
-#include "io/channel.h"
+#include "io/network/channel.h"
 
 namespace lomond {
 

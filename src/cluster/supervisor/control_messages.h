@@ -5,8 +5,8 @@
 #include "base/profiling/commit_hops.h"
 #include "cluster/controller/machine_health.h"
 #include "cluster/placement/suspension.h"
-#include "io/channel.h"
-#include "io/wait_monitor.h"
+#include "io/network/channel.h"
+#include "io/network/wait_monitor.h"
 
 namespace lomond {
 

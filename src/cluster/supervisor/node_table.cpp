@@ -1,7 +1,7 @@
 #include "cluster/supervisor/node_table.h"
 
 #include "feed/distribution/cached_chunk_source.h"
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 #include "journal/client/replicated_store.h"
 
 namespace lomond {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "feed/distribution/chunk_messages.h"
-#include "io/channel.h"
-#include "io/wait_monitor.h"
+#include "io/network/channel.h"
+#include "io/network/wait_monitor.h"
 
 namespace lomond {
 

@@ -4,7 +4,7 @@
 
 #include "feed/storage/chunk_tasks.h"
 #include "feed/storage/journal_chunk_source.h"
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 
 namespace lomond {
 namespace {

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "feed/distribution/chunk_cache.h"
-#include "io/channel.h"
+#include "io/network/channel.h"
 #include "journal/store.h"
 
 namespace lomond {

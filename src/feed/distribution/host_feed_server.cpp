@@ -1,7 +1,7 @@
 #include "feed/distribution/host_feed_server.h"
 
 #include "feed/feed_intervals.h"
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 
 namespace lomond {
 

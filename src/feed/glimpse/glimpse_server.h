@@ -6,7 +6,7 @@
 
 #include "feed/feed_config.h"
 #include "feed/glimpse/snapshot_details.h"
-#include "io/login_throttle.h"
+#include "io/network/login_throttle.h"
 
 namespace lomond {
 

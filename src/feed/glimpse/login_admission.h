@@ -1,7 +1,7 @@
 // Applies the login throttle to the input of a SoupBinTCP server.
 #pragma once
 
-#include "io/login_throttle.h"
+#include "io/network/login_throttle.h"
 #include "protocol/soupbintcp.h"
 
 namespace lomond {

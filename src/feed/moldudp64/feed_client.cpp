@@ -8,8 +8,8 @@
 #include "feed/moldudp64/datagram_socket.h"
 #include "feed/moldudp64/feed_receiver.h"
 #include "feed/moldudp64/packet_fault_injector.h"
-#include "io/server_key.h"
-#include "io/wait_monitor.h"
+#include "io/network/server_key.h"
+#include "io/network/wait_monitor.h"
 
 namespace lomond {
 

@@ -5,7 +5,7 @@
 
 #include "feed/feed_config.h"
 #include "feed/storage/journal_chunk_source.h"
-#include "io/channel.h"
+#include "io/network/channel.h"
 
 namespace lomond {
 

@@ -6,7 +6,7 @@
 #include "feed/feed_intervals.h"
 #include "feed/moldudp64/datagram_socket.h"
 #include "feed/moldudp64/feed_publisher.h"
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 
 namespace lomond {
 namespace {

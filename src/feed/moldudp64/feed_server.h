@@ -3,7 +3,7 @@
 
 #include "feed/glimpse/glimpse_server.h"
 #include "feed/moldudp64/feed_messages.h"
-#include "io/channel.h"
+#include "io/network/channel.h"
 
 namespace lomond {
 

@@ -1,6 +1,6 @@
 #include "journal/client/journal_connections.h"
 
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 #include "journal/journal_intervals.h"
 
 namespace lomond::journal {

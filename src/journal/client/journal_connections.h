@@ -1,7 +1,7 @@
 // A thread's connections to the journal groups.
 #pragma once
 
-#include "io/wait_monitor.h"
+#include "io/network/wait_monitor.h"
 #include "journal/client/chain_writer.h"
 #include "journal/journal_address.h"
 #include "journal/protocol/message_codec.h"

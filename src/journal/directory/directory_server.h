@@ -2,7 +2,7 @@
 // the replica itself and beside other servers.
 #pragma once
 
-#include "io/channel.h"
+#include "io/network/channel.h"
 #include "journal/directory/directory_protocol.h"
 #include "journal/directory/journal_directory.h"
 

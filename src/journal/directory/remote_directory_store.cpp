@@ -2,7 +2,7 @@
 
 #include <bitset>
 
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 #include "journal/chain_source.h"
 #include "journal/journal_intervals.h"
 

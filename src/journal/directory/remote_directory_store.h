@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "io/channel.h"
+#include "io/network/channel.h"
 #include "journal/chain_source.h"
 #include "journal/directory/directory_protocol.h"
 #include "journal/directory/directory_store.h"

@@ -1,7 +1,7 @@
 // Carries the journal's messages over channels.
 #pragma once
 
-#include "io/channel.h"
+#include "io/network/channel.h"
 #include "journal/protocol/messages.h"
 
 namespace lomond::journal {

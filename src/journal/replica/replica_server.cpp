@@ -1,7 +1,7 @@
 #include "journal/replica/replica_server.h"
 
 #include "base/log.h"
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 #include "journal/journal_intervals.h"
 #include "journal/protocol/message_codec.h"
 #include "journal/replica/replica.h"

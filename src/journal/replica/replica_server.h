@@ -1,7 +1,7 @@
 // One journal replica, on real sockets and a real disk.
 #pragma once
 
-#include "io/channel.h"
+#include "io/network/channel.h"
 
 namespace lomond {
 

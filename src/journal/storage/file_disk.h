@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "io/file.h"
-#include "io/wait_monitor.h"
+#include "io/network/wait_monitor.h"
 #include "journal/storage/log_size_file.h"
 
 namespace lomond::journal {

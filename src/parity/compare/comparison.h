@@ -3,7 +3,7 @@
 
 #include "lomond/strategy.h"
 #include "parity/compare/reconciliation.h"
-#include "parity/compare/trading_difference.h"
+#include "parity/difference/trading_difference.h"
 
 namespace lomond {
 

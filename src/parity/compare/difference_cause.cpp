@@ -1,9 +1,9 @@
 #include "parity/compare/difference_cause.h"
 
-#include "base/units.h"
+#include "base/text/units.h"
 #include "parity/compare/changed_settings.h"
-#include "parity/compare/misdelivered_event.h"
 #include "parity/compare/report_cause.h"
+#include "parity/difference/misdelivered_event.h"
 
 namespace lomond {
 namespace {

@@ -1,8 +1,8 @@
 // Attributes a difference to the strategy, the venue or an adapter.
 #pragma once
 
-#include "parity/compare/first_difference.h"
-#include "parity/compare/verdict.h"
+#include "parity/difference/first_difference.h"
+#include "parity/difference/verdict.h"
 
 namespace lomond {
 

@@ -2,7 +2,7 @@
 
 #include "book/partition_normalizer.h"
 #include "feed/storage/book_restore.h"
-#include "parity/compare/race.h"
+#include "parity/difference/race.h"
 #include "runtime/strategy/depth_book.h"
 
 namespace lomond {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "parity/compare/comparison.h"
-#include "parity/compare/race.h"
+#include "parity/difference/race.h"
 
 namespace lomond {
 

@@ -5,7 +5,7 @@
 #include "adapters/checks/session_replay.h"
 #include "adapters/checks/stored_session_runner.h"
 #include "base/diagnostic.h"
-#include "base/units.h"
+#include "base/text/units.h"
 #include "parity/source/event_reader.h"
 #include "runtime/strategy/heap_fill.h"
 #include "runtime/stream/halt_error.h"

@@ -1,6 +1,6 @@
 #include "parity/compare/report_cause.h"
 
-#include "base/units.h"
+#include "base/text/units.h"
 #include "parity/compare/changed_settings.h"
 #include "parity/compare/halt_cause.h"
 #include "parity/source/trading_reader.h"

@@ -9,8 +9,8 @@
 #include "feed/storage/sequenced_tape_reader.h"
 #include "parity/export/parallel_formatter.h"
 #include "parity/source/event_reader.h"
-#include "parity/source/selected_feed.h"
 #include "parity/source/trading_reader.h"
+#include "parity/stored_run/selected_feed.h"
 #include "protocol/itch.h"
 #include "protocol/ouch.h"
 

@@ -1,7 +1,7 @@
 // Writes a run's streams as wire messages or as tables.
 #pragma once
 
-#include "parity/source/run_reader.h"
+#include "parity/stored_run/run_reader.h"
 
 namespace lomond {
 

@@ -1,6 +1,6 @@
 #include "parity/report/comparison_output.h"
 
-#include "base/units.h"
+#include "base/text/units.h"
 #include "parity/compare/divergence_context.h"
 #include "parity/source/code_meaning.h"
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "parity/compare/event_context.h"
-#include "parity/compare/order_comparison.h"
+#include "parity/difference/order_comparison.h"
 #include "parity/report/json_writer.h"
 
 namespace lomond {

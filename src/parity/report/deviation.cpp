@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "base/units.h"
+#include "base/text/units.h"
 
 namespace lomond {
 namespace {

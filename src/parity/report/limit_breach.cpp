@@ -1,6 +1,6 @@
 #include "parity/report/limit_breach.h"
 
-#include "base/units.h"
+#include "base/text/units.h"
 #include "parity/report/comparison_output.h"
 #include "parity/source/trading_reader.h"
 

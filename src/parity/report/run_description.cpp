@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "parity/source/run_reader.h"
+#include "parity/stored_run/run_reader.h"
 #include "runtime/stream/session_reader.h"
 
 namespace lomond {

@@ -3,7 +3,7 @@
 
 #include "base/counters.h"
 #include "io/file.h"
-#include "parity/compare/verdict.h"
+#include "parity/difference/verdict.h"
 #include "parity/source/tape_end.h"
 
 namespace lomond {

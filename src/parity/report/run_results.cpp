@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/parallel.h"
-#include "base/units.h"
+#include "base/text/units.h"
 #include "parity/report/comparison_output.h"
 #include "parity/report/html_report.h"
 #include "parity/report/run_description.h"

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "parity/report/strategy_result.h"
-#include "parity/source/run_reader.h"
+#include "parity/stored_run/run_reader.h"
 
 namespace lomond {
 

@@ -1,6 +1,6 @@
 #include "parity/report/verdict_table.h"
 
-#include "base/units.h"
+#include "base/text/units.h"
 #include "parity/report/comparison_output.h"
 
 namespace lomond {

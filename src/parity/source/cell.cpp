@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "base/codec.h"
-#include "base/units.h"
+#include "base/text/units.h"
 
 namespace lomond {
 namespace {

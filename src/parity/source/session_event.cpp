@@ -1,7 +1,7 @@
 #include "parity/source/session_event.h"
 
 #include "base/codec.h"
-#include "base/units.h"
+#include "base/text/units.h"
 #include "parity/source/code_meaning.h"
 
 namespace lomond {

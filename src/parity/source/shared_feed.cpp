@@ -7,8 +7,8 @@
 #include "base/parallel.h"
 #include "book/selection_union.h"
 #include "feed/storage/journal_slice_source.h"
-#include "parity/source/earlier_rules.h"
-#include "parity/source/store_pool.h"
+#include "parity/stored_run/earlier_rules.h"
+#include "parity/stored_run/store_pool.h"
 #include "runtime/delivery/rank_merger.h"
 
 namespace lomond {

@@ -1,7 +1,7 @@
 #include "parity/source/tape_end.h"
 
 #include "base/log.h"
-#include "base/units.h"
+#include "base/text/units.h"
 #include "feed/storage/journal_chunk_source.h"
 #include "protocol/itch.h"
 

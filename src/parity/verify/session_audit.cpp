@@ -1,6 +1,6 @@
 #include "parity/verify/session_audit.h"
 
-#include "base/units.h"
+#include "base/text/units.h"
 #include "parity/source/arrival_stamp_reader.h"
 #include "parity/source/event_reader.h"
 

@@ -1,7 +1,7 @@
 // Checks a run's journal against the promises.
 #pragma once
 
-#include "parity/source/run_reader.h"
+#include "parity/stored_run/run_reader.h"
 
 namespace lomond {
 

@@ -7,7 +7,7 @@
 #include <map>
 #include <set>
 
-#include "base/text.h"
+#include "base/text/text.h"
 #include "production/capture/captured_message.h"
 #include "production/capture/tcp_stream.h"
 #include "protocol/soupbintcp.h"

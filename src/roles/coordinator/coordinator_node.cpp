@@ -1,5 +1,5 @@
 // The coordinator: moves the live path's window and starts the wall clock. It is on no data path.
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 #include "journal/last_record.h"
 #include "roles/coordinator/tape_observer.h"
 #include "roles/node/engine_window.h"

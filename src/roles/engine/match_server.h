@@ -1,7 +1,7 @@
 // Answers gateways' match requests for an engine's partitions. It belongs to its loop's thread.
 #pragma once
 
-#include "io/channel.h"
+#include "io/network/channel.h"
 #include "roles/engine/match_protocol.h"
 #include "roles/engine/slice_reloader.h"
 #include "venue/matcher.h"

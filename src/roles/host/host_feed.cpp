@@ -1,9 +1,9 @@
 #include "roles/host/host_feed.h"
 
 #include "base/hash.h"
-#include "base/units.h"
+#include "base/text/units.h"
 #include "feed/distribution/cached_chunk_source.h"
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 #include "roles/host/reload_client.h"
 
 namespace lomond {

@@ -7,7 +7,7 @@
 #include "adapters/isolation/shared_page.h"
 #include "adapters/ring/ring_writer.h"
 #include "cluster/supervisor/session_counters.h"
-#include "io/wait_monitor.h"
+#include "io/network/wait_monitor.h"
 #include "roles/host/failure_tracker.h"
 #include "roles/host/worker_launch.h"
 #include "roles/node/engine_window.h"

@@ -4,7 +4,7 @@
 #include "adapters/prediction/prediction_blocks.h"
 #include "adapters/ring/slice_ring.h"
 #include "cluster/placement/topology.h"
-#include "io/channel.h"
+#include "io/network/channel.h"
 
 namespace lomond {
 

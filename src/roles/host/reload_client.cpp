@@ -1,6 +1,6 @@
 #include "roles/host/reload_client.h"
 
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 
 namespace lomond {
 

@@ -6,7 +6,7 @@
 
 #include "adapters/ring/ring_writer.h"
 #include "cluster/placement/topology.h"
-#include "io/channel.h"
+#include "io/network/channel.h"
 
 namespace lomond {
 

@@ -1,7 +1,7 @@
 // A node's connection to the coordinator, which takes its demand and sends the engines' window.
 #pragma once
 
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 #include "roles/node/engine_window.h"
 #include "roles/node/feed_network.h"
 

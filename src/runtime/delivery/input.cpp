@@ -1,7 +1,7 @@
 #include "runtime/delivery/input.h"
 
 #include "base/codec.h"
-#include "base/units.h"
+#include "base/text/units.h"
 #include "runtime/delivery/event_digest.h"
 
 namespace lomond {

@@ -4,8 +4,8 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/suggestion.h"
-#include "base/units.h"
+#include "base/text/suggestion.h"
+#include "base/text/units.h"
 #include "lomond/strategy.h"
 #include "runtime/stream/session_config.h"
 #include "runtime/stream/shared_inputs.h"

@@ -1,6 +1,6 @@
 #include "runtime/strategy/timer_chain_limit.h"
 
-#include "base/units.h"
+#include "base/text/units.h"
 #include "runtime/stream/halt_error.h"
 
 namespace lomond {

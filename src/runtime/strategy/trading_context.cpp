@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
-#include "base/units.h"
+#include "base/text/units.h"
 #include "runtime/delivery/input.h"
 #include "runtime/strategy/call_monitor.h"
 #include "runtime/stream/check_subjects.h"

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "base/units.h"
+#include "base/text/units.h"
 
 namespace lomond::generator {
 namespace {

@@ -3,7 +3,7 @@
 #include "adapters/session/venue_log.h"
 #include "base/counters.h"
 #include "io/temporary_directory.h"
-#include "parity/source/bundle.h"
+#include "parity/stored_run/bundle.h"
 #include "parity/verify/verification.h"
 #include "test_run.h"
 

@@ -1,10 +1,10 @@
 #include <gtest/gtest.h>
 
-#include "base/csv.h"
 #include "base/error.h"
 #include "base/hash.h"
-#include "base/suggestion.h"
-#include "base/units.h"
+#include "base/text/csv.h"
+#include "base/text/suggestion.h"
+#include "base/text/units.h"
 
 namespace lomond {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "io/socket.h"
+#include "io/network/socket.h"
 
 namespace lomond {
 namespace {

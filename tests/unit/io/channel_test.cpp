@@ -1,4 +1,4 @@
-#include "io/channel.h"
+#include "io/network/channel.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "io/login_throttle.h"
+#include "io/network/login_throttle.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "io/tcp_monitor.h"
+#include "io/network/tcp_monitor.h"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>

@@ -1,4 +1,4 @@
-#include "io/wait_monitor.h"
+#include "io/network/wait_monitor.h"
 
 #include <gtest/gtest.h>
 

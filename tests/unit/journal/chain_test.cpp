@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 #include "journal/directory/directory_server.h"
 #include "journal/directory/remote_directory_store.h"
 #include "journal/relay/commit_relay.h"

@@ -1,7 +1,7 @@
 #include "roles/gateway/routing/engine_router.h"
 
 #include "base/planted_bug.h"
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 
 namespace lomond {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "adapters/session/venue_exchange.h"
 #include "base/counters.h"
-#include "io/wait_monitor.h"
+#include "io/network/wait_monitor.h"
 #include "roles/engine/engine_copy.h"
 #include "roles/gateway/routing/routing_policy.h"
 

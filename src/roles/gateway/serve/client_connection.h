@@ -1,7 +1,7 @@
 // The SoupBinTCP server side of one outside client's connection.
 #pragma once
 
-#include "io/login_throttle.h"
+#include "io/network/login_throttle.h"
 #include "protocol/soupbintcp.h"
 #include "roles/gateway/serve/client_account.h"
 

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "io/server_key.h"
+#include "io/network/server_key.h"
 #include "journal/directory/directory_server.h"
 #include "journal/directory/directory_store.h"
 #include "journal/directory/replica_markers.h"

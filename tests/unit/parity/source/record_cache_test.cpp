@@ -1,4 +1,4 @@
-#include "parity/source/record_cache.h"
+#include "parity/stored_run/record_cache.h"
 
 #include <gtest/gtest.h>
 
