@@ -57,12 +57,13 @@ std::vector<ProfileHop> summarize_hops(const HopLatencies& latencies) {
     const auto hop = static_cast<CommitHop>(index);
     if (const std::uint64_t count = latencies.count_samples(hop); count > 0) {
       hops.push_back({std::string(kCommitHopNames[index]), count, to_microseconds(latencies.get_percentile(hop, 0.5)),
-                      to_microseconds(latencies.get_percentile(hop, 0.99))});
+                      to_microseconds(latencies.get_percentile(hop, 0.99)), to_microseconds(latencies.get_mean(hop))});
     }
   }
   return hops;
 }
 
+// Follows add_machines.
 void add_sessions(const RunMeasurements& run, RunProfile& profile) {
   std::vector<std::pair<SessionSeconds, const SessionRecord*>> sessions;
   for (const SessionRecord& session : run.sessions) {
@@ -78,7 +79,15 @@ void add_sessions(const RunMeasurements& run, RunProfile& profile) {
   for (const auto& [seconds, session] : sessions) {
     profile.slowest_sessions.push_back(
         {session->strategy, std::string(get_name(session->path)), session->machine, find_reason(seconds), seconds,
-         get_count(session->counters, "dependent_commits"), summarize_hops(session->hop_latencies)});
+         get_count(session->counters, "dependent_commits"), summarize_hops(session->hop_latencies),
+         to_seconds(sum_cpu_time(session->counters)), session->machine_count});
+    if (!profile.critical_machines.empty() || profile.slowest_sessions.back().commit_hops.empty()) continue;
+    const auto add_machine = [&](const std::string& name) {
+      const auto machine = std::ranges::find(profile.machines, name, &ProfileMachine::name);
+      if (machine != profile.machines.end()) profile.critical_machines.push_back(*machine);
+    };
+    add_machine(session->machine);
+    std::ranges::for_each(session->peer_machines, add_machine);
   }
 }
 
@@ -107,8 +116,22 @@ void add_usage(const RunMeasurements& run, double tail_seconds, RunProfile& prof
     profile.usage_end_seconds = to_seconds(end->time);
     profile.usage = compute_shares(end->total);
   }
-  std::vector<ProfileMachine>& machines = profile.busiest_machines;
-  for (const MachineRecord& machine : run.machines) machines.push_back({machine.name, compute_shares(machine)});
+}
+
+void add_machines(const RunMeasurements& run, RunProfile& profile) {
+  std::vector<double> quorums;
+  for (const MachineRecord& machine : run.machines) {
+    const HopLatencies& hops = machine.hop_latencies;
+    const ProfileMachine& added = profile.machines.emplace_back(
+        machine.name, compute_shares(machine), hops.count_samples(CommitHop::kQuorum),
+        to_microseconds(hops.get_mean(CommitHop::kQuorum)), to_microseconds(hops.get_mean(CommitHop::kFlush)));
+    if (added.commit_count > 0) quorums.push_back(added.quorum_us);
+  }
+  std::ranges::sort(quorums);
+  for (const std::size_t percentage : {10, 50, 90}) {
+    if (quorums.size() > 1) profile.machine_quorums_us.push_back(quorums[quorums.size() * percentage / 100]);
+  }
+  std::vector<ProfileMachine>& machines = profile.busiest_machines = profile.machines;
   std::ranges::stable_sort(machines, std::greater(), [](const ProfileMachine& machine) {
     return machine.usage.computing + machine.usage.sending + machine.usage.stolen;
   });
@@ -221,6 +244,7 @@ RunProfile analyze_run(const RunMeasurements& run) {
     if (name.starts_with(kCpuCounterPrefix))
       profile.cpu_seconds[name.substr(kCpuCounterPrefix.size())] = static_cast<double>(value) / 1e3;
   }
+  add_machines(run, profile);
   add_sessions(run, profile);
   profile.advice = advise_on_predictors(run, profile);
   return profile;

@@ -22,12 +22,15 @@ struct SessionRecord {
   Duration unmeasured_time = 0;  // Between its machines, if it has moved.
   CounterTotals counters;
   HopLatencies hop_latencies;
+  std::size_t machine_count = 1;
+  std::vector<std::string> peer_machines;  // The others of the last journal group that has a replica on `machine`.
 };
 
 struct MachineRecord {
   std::string name;
   MachineUsage usage;
   Duration send_time = 0;  // Part of usage.busy.
+  HopLatencies hop_latencies;
 };
 
 struct ProgressSample {

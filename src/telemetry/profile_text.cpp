@@ -30,6 +30,10 @@ std::string format_table(const TextRow& headings, std::vector<TextRow> rows, std
 
 std::string format_seconds(double seconds) { return seconds < 0 ? "-" : fmt::format("{:.1f} s", seconds); }
 
+std::string format_latency(double microseconds) {
+  return microseconds == 0 ? "-" : fmt::format("{:.0f} us", microseconds);
+}
+
 std::string format_phases(const RunProfile& profile) {
   std::vector<TextRow> rows;
   for (const ProfilePhase& phase : profile.phases) {
@@ -48,25 +52,38 @@ std::string format_usage(const RunProfile& profile) {
       row.push_back(fmt::format("{:.1f}%", 100 * share));
   };
   add_row("all, until " + format_seconds(profile.usage_end_seconds), profile.usage);
+  TextRow headings{"MACHINES", "COMPUTING", "SENDING", "DISK", "WAITING", "STOLEN"};
+  const auto add_machine = [&](const ProfileMachine& machine, const char* label) {
+    add_row(machine.name + label, machine.usage);
+    rows.back().insert(rows.back().end(), {std::to_string(machine.commit_count), format_latency(machine.quorum_us),
+                                           format_latency(machine.flush_us)});
+  };
   if (profile.machine_count > 1) {
-    for (const ProfileMachine& machine : profile.busiest_machines) add_row(machine.name, machine.usage);
+    headings.insert(headings.end(), {"COMMITS", "QUORUM", "FLUSH"});
+    for (const ProfileMachine& machine : profile.busiest_machines) add_machine(machine, "");
+    for (const char* label = ", slowest session"; const ProfileMachine& machine : profile.critical_machines)
+      add_machine(machine, std::exchange(label, ", its peer"));
   }
-  std::string text = format_table({"MACHINES", "COMPUTING", "SENDING", "DISK", "WAITING", "STOLEN"}, rows);
+  std::string text = format_table(headings, rows);
+  if (const std::vector<double>& quorums = profile.machine_quorums_us; quorums.size() == 3) {
+    text += fmt::format("Mean quorum of a machine: best tenth {}, median {}, worst tenth {}\n",
+                        format_latency(quorums[0]), format_latency(quorums[1]), format_latency(quorums[2]));
+  }
   for (const char* separator = "CPU seconds: "; const auto& [name, seconds] : profile.cpu_seconds)
     text += fmt::format("{}{} {:.1f}", std::exchange(separator, ", "), name, seconds);
   return profile.cpu_seconds.empty() ? text : text + '\n';
 }
 
-// The second pair of columns is of the slowest session that commits.
+// The last three columns are of the slowest session that commits.
 std::string format_hops(const RunProfile& profile) {
   const auto session = std::ranges::find_if(profile.slowest_sessions,
                                             [](const ProfileSession& entry) { return !entry.commit_hops.empty(); });
-  TextRow headings{"COMMIT HOP", "COUNT", "P50", "P99"};
+  TextRow headings{"COMMIT HOP", "COUNT", "P50", "P99", "MEAN"};
   if (session != profile.slowest_sessions.end())
-    headings.insert(headings.end(), {fmt::format("{}/{} P50", session->path, session->strategy), "P99"});
+    headings.insert(headings.end(), {fmt::format("{}/{} P50", session->path, session->strategy), "P99", "MEAN"});
   std::vector<TextRow> rows;
   const auto add_latencies = [&](const ProfileHop& hop) {
-    for (const double latency : {hop.p50_us, hop.p99_us}) rows.back().push_back(fmt::format("{:.0f} us", latency));
+    for (const double latency : {hop.p50_us, hop.p99_us, hop.mean_us}) rows.back().push_back(format_latency(latency));
   };
   for (const ProfileHop& hop : profile.commit_hops) {
     rows.push_back({hop.name, std::to_string(hop.count)});
@@ -89,10 +106,12 @@ std::string format_sessions(const RunProfile& profile) {
     add_row(
         {session.path + "/" + session.strategy, session.machine, session.reason, std::to_string(session.commit_count)},
         session.seconds);
+    rows.back().insert(rows.back().end(), {format_seconds(session.cpu_seconds), std::to_string(session.machine_count)});
   }
   for (const auto& [path, seconds] : profile.session_seconds) add_row({"all of " + path, "", "", ""}, seconds);
-  return format_table(
-      {"SLOWEST SESSIONS", "MACHINE", "REASON", "COMMITS", "COMPUTE", "COMMIT", "GATEWAY", "FEED", "FAULT"}, rows, 3);
+  return format_table({"SLOWEST SESSIONS", "MACHINE", "REASON", "COMMITS", "COMPUTE", "COMMIT", "GATEWAY", "FEED",
+                       "FAULT", "CPU", "MACHINES"},
+                      rows, 3);
 }
 
 }  // namespace

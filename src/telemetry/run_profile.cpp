@@ -14,14 +14,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfileLimit, seconds, resource, description)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfilePhase, name, unit, count, finished_count, p50_seconds, p90_seconds,
                                    last_seconds, last_name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageShares, computing, sending, disk, waiting, stolen)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfileMachine, name, usage)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfileHop, name, count, p50_us, p99_us)
+// Earlier profiles lack the later members of the types with defaults.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProfileMachine, name, usage, commit_count, quorum_us, flush_us)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProfileHop, name, count, p50_us, p99_us, mean_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SessionSeconds, compute, commit, gateway, feed, fault)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfileSession, strategy, path, machine, reason, seconds, commit_count, commit_hops)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProfileSession, strategy, path, machine, reason, seconds, commit_count,
+                                                commit_hops, cpu_seconds, machine_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfileSample, seconds, slowest_progress, median_progress, usage)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunProfile, state, duration_seconds, machine_count, limit, advice, phases,
-                                   usage_end_seconds, usage, busiest_machines, cpu_seconds, session_seconds,
-                                   commit_hops, slowest_sessions, timeline)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunProfile, state, duration_seconds, machine_count, limit, advice,
+                                                phases, usage_end_seconds, usage, busiest_machines, cpu_seconds,
+                                                session_seconds, commit_hops, slowest_sessions, timeline, machines,
+                                                critical_machines, machine_quorums_us)
 
 std::string format_profile_json(const RunProfile& profile) {
   nlohmann::json json = profile;

@@ -39,6 +39,9 @@ struct UsageShares {
 struct ProfileMachine {
   std::string name;
   UsageShares usage;
+  std::uint64_t commit_count = 0;  // Of its sessions.
+  double quorum_us = 0;            // The mean of that hop for those commits.
+  double flush_us = 0;             // The mean for its replicas.
 };
 
 struct ProfileHop {
@@ -46,6 +49,7 @@ struct ProfileHop {
   std::uint64_t count = 0;
   double p50_us = 0;
   double p99_us = 0;
+  double mean_us = 0;
 };
 
 struct SessionSeconds {
@@ -64,6 +68,8 @@ struct ProfileSession {
   SessionSeconds seconds;
   std::uint64_t commit_count = 0;
   std::vector<ProfileHop> commit_hops;
+  double cpu_seconds = 0;         // The rest of seconds.compute is a wait for a core, or a call that blocks.
+  std::size_t machine_count = 1;  // On which it has run.
 };
 
 struct ProfileSample {
@@ -82,8 +88,12 @@ struct RunProfile {
   std::vector<ProfilePhase> phases;
   double usage_end_seconds = 0;
   UsageShares usage;  // Until usage_end_seconds.
+  std::vector<ProfileMachine> machines;
   std::vector<ProfileMachine> busiest_machines;
-  std::map<std::string, double> cpu_seconds;              // By kind of process.
+  // That of the slowest session that commits, and those with which it shares a journal group.
+  std::vector<ProfileMachine> critical_machines;
+  std::vector<double> machine_quorums_us;     // The 10th, 50th and 90th percentile of ProfileMachine::quorum_us.
+  std::map<std::string, double> cpu_seconds;  // By kind of process.
   std::map<std::string, SessionSeconds> session_seconds;  // The sums for `live` and `sim`.
   std::vector<ProfileHop> commit_hops;
   std::vector<ProfileSession> slowest_sessions;

@@ -55,6 +55,15 @@ Duration HopLatencies::get_percentile(CommitHop hop, double share) const {
   return 0;
 }
 
+Duration HopLatencies::get_mean(CommitHop hop) const {
+  double sum = 0;
+  for (std::size_t index = 0; const std::uint64_t count : get_buckets(*this, hop)) {
+    sum += static_cast<double>(count) * (get_bucket_start(index) + get_bucket_start(index + 1)) / 2;
+    ++index;
+  }
+  return static_cast<Duration>(sum / static_cast<double>(std::max<std::uint64_t>(count_samples(hop), 1)));
+}
+
 void HopHistograms::add_sample(CommitHop hop, Duration latency) {
   counts_[static_cast<std::size_t>(hop) * kHopBucketCount + get_bucket_index(latency)].fetch_add(
       1, std::memory_order_relaxed);

@@ -31,6 +31,8 @@ struct HopLatencies {
   std::uint64_t count_samples(CommitHop hop) const;
   // Returns the latency below which `share` of the samples lie, or 0 without samples.
   Duration get_percentile(CommitHop hop, double share) const;
+  // Takes each sample for the middle of its bucket. Returns 0 without samples.
+  Duration get_mean(CommitHop hop) const;
 };
 
 // Zero bytes are empty histograms. Any thread or process may call the members.

@@ -1,6 +1,7 @@
 """`lomond profile`, its view in the report, and the progress that `lomond status` shows."""
 
 import json
+import shutil
 import signal
 
 import pytest
@@ -75,6 +76,18 @@ def test_text_and_report_show_the_profile(finished_run, tmp_path):
     assert [row[3] for row in view["rows"] if row[0] == "live/quoter"] == [f"{commit_count:,}"]
 
 
+def test_profile_without_the_later_members_opens(finished_run, tmp_path):
+    profile = read_profile(finished_run)
+    for name in ("machines", "critical_machines", "machine_quorums_us"):
+        del profile[name]
+    for hop in profile["commit_hops"]:
+        del hop["mean_us"]
+    directory = shutil.copytree(finished_run, tmp_path / "run")
+    (directory / "profile.json").write_text(json.dumps(profile))
+    rows = [line.split() for line in run_program("profile", directory).stdout.decode().splitlines()]
+    assert [row[6] for row in rows if row[:1] == ["quorum"]] == ["-"]
+
+
 def test_running_and_stopped_run_name_a_strategy_that_blocks(tmp_path):
     run = HeldRun(tmp_path)
     run.start_launcher(run.write_trader())
@@ -103,6 +116,7 @@ def test_wait_for_a_commit_counts_before_it_ends(tmp_path, network):
     run.release_strategies()
     profile = wait_for_session_time(run.output_directory, "live", "commit", session["seconds"]["commit"] + 3)
     assert (profile["machine_count"], find_session(profile, "live")["machine"]) == (4, "machine4")
+    assert profile["critical_machines"][0]["name"] == "machine4"
     assert not run.has_marker("stopped")
     run.launcher.kill()
 

@@ -58,6 +58,30 @@ TEST(ProfileAnalysisTest, LimitIsTheGreatestBound) {
   EXPECT_EQ(analyze_run(run).limit.resource, "session");
 }
 
+TEST(ProfileAnalysisTest, ComparesTheSlowestSessionsMachineWithTheOthers) {
+  const auto make_latencies = [](Duration latency) {
+    HopHistograms histograms{};
+    for (const int factor : {1, 1, 1, 9}) histograms.add_sample(CommitHop::kQuorum, factor * latency);
+    return histograms.take_latencies();
+  };
+  RunMeasurements run{.sessions = {make_session("follower", SessionPath::kReplay, {{"recovery_ns", 99}}),
+                                   make_session("quoter", SessionPath::kLive, {{"commit_blocked_ns", 80}})},
+                      .machines = {{"idle"}}};
+  for (Duration index = 1; index <= 10; ++index)
+    run.machines.push_back({.name = std::to_string(index), .hop_latencies = make_latencies(index * kMillisecond)});
+  run.sessions[1].machine = "9";
+  run.sessions[1].peer_machines = {"idle", "2"};
+  run.sessions[1].hop_latencies = make_latencies(9 * kMillisecond);
+  const RunProfile profile = analyze_run(run);
+  std::vector<std::pair<std::string, std::uint64_t>> rows;
+  for (const ProfileMachine& machine : profile.critical_machines) rows.emplace_back(machine.name, machine.commit_count);
+  EXPECT_EQ(rows, (decltype(rows){{"9", 4}, {"idle", 0}, {"2", 4}}));
+  EXPECT_NEAR(profile.slowest_sessions[1].commit_hops[0].mean_us, 27'000, 2'700);
+  const std::array expected_quorums{6'000., 18'000., 30'000.};
+  for (std::size_t index = 0; index < expected_quorums.size(); ++index)
+    EXPECT_NEAR(profile.machine_quorums_us.at(index), expected_quorums[index], expected_quorums[index] / 10);
+}
+
 TEST(ProfileAnalysisTest, AdvisesPredictorsIfCommitsSetThePaceAndCoresAreIdle) {
   const auto get_advice = [](std::uint64_t commit_seconds, std::uint64_t commit_count, CounterTotals counters) {
     RunMeasurements run{

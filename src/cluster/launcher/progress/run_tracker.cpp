@@ -226,6 +226,7 @@ std::vector<MachineRecord> RunTracker::list_machine_usage() const {
     MachineRecord& machine = machines.at(totals.machine);
     machine.name = plan_.setup.machines[totals.machine].name;
     machine.usage.add_usage(totals.measurement.usage);
+    machine.hop_latencies.add_latencies(totals.measurement.hop_latencies);
     if (const auto counter = totals.counters.find(kSendTimeCounter); counter != totals.counters.end())
       machine.send_time += static_cast<Duration>(counter->second);
   }

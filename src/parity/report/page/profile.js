@@ -5,7 +5,8 @@ const SESSION_PARTS = ["compute", "commit", "gateway", "feed", "fault"];
 
 const formatSeconds = (seconds) => (seconds < 0 ? "–" : `${NUMBER_FORMAT.format(Math.round(seconds * 10) / 10)} s`);
 const formatShare = (share) => `${(100 * share).toFixed(1)}%`;
-const formatHop = (hop) => [hop?.p50_us, hop?.p99_us].map((latency) => (hop ? formatDuration(latency * 1e3) : "–"));
+const formatMicroseconds = (latency) => (latency ? formatDuration(latency * 1e3) : "–");
+const formatHop = (hop) => [hop?.p50_us, hop?.p99_us, hop?.mean_us].map(formatMicroseconds);
 
 // Stacked areas show what the cores did, and lines how far the run had come.
 function drawProfileChart({ timeline, duration_seconds: duration, limit }) {
@@ -33,7 +34,10 @@ function drawProfileChart({ timeline, duration_seconds: duration, limit }) {
 function createProfileView() {
   const profile = readData("profile");
   const committer = profile.slowest_sessions.find((session) => session.commit_hops.length > 0);
-  const createUsageRow = (name, usage) => createRow([name, ...USAGE_KINDS.map((kind) => formatShare(usage[kind]))]);
+  const createUsageRow = (name, usage, cells) => createRow([name, ...USAGE_KINDS.map((kind) => formatShare(usage[kind])), ...cells]);
+  const createMachineRow = (machine, label) => createUsageRow(machine.name + label, machine.usage,
+    [formatNumber(machine.commit_count ?? 0), formatMicroseconds(machine.quorum_us), formatMicroseconds(machine.flush_us)]);
+  const machineHeadings = profile.machine_count > 1 ? ["Commits", "Mean quorum", "Mean flush"] : [];
   const listParts = (seconds) => SESSION_PARTS.map((part) => formatSeconds(seconds[part]));
   const legend = [...USAGE_KINDS.slice(0, -1).map((kind) => [kind, kind]), ["slowest_progress", "progress"], ["median_progress", "median host"]];
   return [
@@ -54,11 +58,13 @@ function createProfileView() {
           session.machine, session.reason, formatNumber(session.commit_count), ...listParts(session.seconds)])),
         Object.entries(profile.session_seconds).map(([path, seconds]) => createRow([`all of ${path}`, "", "", "", ...listParts(seconds)]))])),
     committer && createSection("wide", "Commit hops", null,
-      createTable(["Hop", "Count", "p50", "p99", `${committer.path}/${committer.strategy} p50`, "p99"], profile.commit_hops.map((hop) =>
+      createTable(["Hop", "Count", "p50", "p99", "Mean", `${committer.path}/${committer.strategy} p50`, "p99", "Mean"], profile.commit_hops.map((hop) =>
         createRow([hop.name, formatNumber(hop.count), ...formatHop(hop), ...formatHop(committer.commit_hops.find(({ name }) => name === hop.name))])))),
-    createSection("wide", "Machines", profile.machine_count > 1 && "all, and the busiest",
-      createTable(["Machine", ...USAGE_KINDS], [createUsageRow(`all, until ${formatSeconds(profile.usage_end_seconds)}`, profile.usage),
-        profile.machine_count > 1 && profile.busiest_machines.map(({ name, usage }) => createUsageRow(name, usage))]),
+    createSection("wide", "Machines", profile.machine_count > 1 && "all, the busiest, and those of the slowest session",
+      createTable(["Machine", ...USAGE_KINDS, ...machineHeadings], [
+        createUsageRow(`all, until ${formatSeconds(profile.usage_end_seconds)}`, profile.usage, machineHeadings.map(() => "")),
+        profile.machine_count > 1 && [profile.busiest_machines.map((machine) => createMachineRow(machine, "")),
+          (profile.critical_machines ?? []).map((machine, index) => createMachineRow(machine, index ? ", its peer" : ", slowest session"))]]),
       createHtml("p", {}, createHtml("small", {}, "CPU seconds: ",
         Object.entries(profile.cpu_seconds).map(([name, seconds]) => `${name} ${seconds.toFixed(1)}`).join(", ")))),
   ];
