@@ -30,11 +30,13 @@ def write_cluster_file(arguments: argparse.Namespace) -> None:
     if not secret_file.exists():
         secret_file.touch(0o600)
         secret_file.write_text(secrets.token_hex())
-    worker_roles = ["engine", "gateway", "host"]
+    worker_roles = ["gateway", "host"] if arguments.engines else ["engine", "gateway", "host"]
     all_roles = ["journal", *worker_roles]
-    lines = ['secret_file = "secret"', 'feed = "unicast"']
+    lines = ['secret_file = "secret"',
+             'feed = "unicast"' if arguments.multicast_ttl is None else f"multicast_ttl = {arguments.multicast_ttl}"]
     for names, roles, is_spare in (([arguments.launcher], ["sequencer", "coordinator"], False),
                                    (arguments.journals, ["journal"], False),
+                                   (arguments.engines, ["engine"], False),
                                    (arguments.workers, worker_roles if arguments.journals else all_roles, False),
                                    (arguments.spares, all_roles, True)):
         if names:
@@ -108,6 +110,8 @@ def parse_arguments() -> argparse.Namespace:
     write.add_argument("output", type=Path)
     write.add_argument("--launcher", required=True, help="the machine with the tape")
     write.add_argument("--journals", nargs="+", help="by default, the planner chooses them among the workers")
+    write.add_argument("--engines", nargs="+", help="by default, the workers run them")
+    write.add_argument("--multicast-ttl", type=int, help="send the feed by multicast instead of unicast")
     write.add_argument("--workers", nargs="+", required=True, help="names, or ranges such as 'worker[01-32]'")
     write.add_argument("--spares", nargs="+")
     write.set_defaults(run=write_cluster_file)

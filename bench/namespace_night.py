@@ -26,29 +26,42 @@ def start_process(stack: ExitStack, *command: str | Path) -> "subprocess.Popen[b
     return process
 
 
-def create_namespace(stack: ExitStack, number: int, core: int, mtu: int) -> list[str]:
+def format_hardware_address(number: int) -> str:
+    return f"02:00:00:00:00:{number:02x}"
+
+
+def create_namespace(stack: ExitStack, number: int, machine_count: int, core: int, mtu: int) -> list[str]:
     """Returns the prefix of a command that runs there. Without segmentation offload, the counters show each packet."""
     holder = start_process(stack, "unshare", "--net", "sh", "-c", "echo; exec cat")
     assert holder.stdout is not None
     holder.stdout.readline()
     prefix = ["nsenter", f"--target={holder.pid}", "--net", "taskset", "--cpu-list", str(core)]
     subprocess.run(f"ip link add port{number} mtu {mtu} up master bridge0 type veth "
-                   f"peer name eth0 mtu {mtu} gso_max_segs 1 netns {holder.pid}".split(), check=True)
-    script = f"ip link set lo up; ip address add {SUBNET}.{number}/24 dev eth0; ip link set eth0 up"
-    subprocess.run([*prefix, "sh", "-ec", script], check=True)
+                   f"peer name eth0 address {format_hardware_address(number)} mtu {mtu} gso_max_segs 1 "
+                   f"netns {holder.pid}".split(), check=True)
+    commands = ["link set lo up", f"address add {SUBNET}.{number}/24 dev eth0", "link set eth0 up",
+                "route add 224.0.0.0/4 dev eth0",
+                # All namespaces share the kernel's limit of 1,024 entries that ARP has learned.
+                *(f"neighbour add {SUBNET}.{peer} lladdr {format_hardware_address(peer)} dev eth0"
+                  for peer in range(1, machine_count + 1))]
+    subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
     return prefix
 
 
 def run_in_namespaces(arguments: argparse.Namespace, night_options: list[str], stack: ExitStack) -> int:
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=PROGRAM.parent)))
     cluster_file = directory / "cluster.toml"
-    machine_count = 1 + arguments.journals + arguments.workers
-    journal_options = ["--journals", f"{SUBNET}.[2-{1 + arguments.journals}]"] if arguments.journals else []
-    subprocess.run([BENCH_DIRECTORY / "machines.py", "write", cluster_file, "--launcher", f"{SUBNET}.1",
-                    *journal_options, "--workers", f"{SUBNET}.[{2 + arguments.journals}-{machine_count}]"], check=True)
-    subprocess.run("ip link add bridge0 up type bridge".split(), check=True)
+    machine_count = 1
+    options = ["--launcher", f"{SUBNET}.1", *(["--multicast-ttl", "0"] if arguments.multicast_engines else [])]
+    for option, count in (("--journals", arguments.journals), ("--engines", arguments.multicast_engines),
+                          ("--workers", arguments.workers)):
+        options += [option, f"{SUBNET}.[{machine_count + 1}-{machine_count + count}]"] if count else []
+        machine_count += count
+    subprocess.run([BENCH_DIRECTORY / "machines.py", "write", cluster_file, *options], check=True)
+    subprocess.run("ip link add bridge0 up type bridge mcast_snooping 0".split(), check=True)
     cores = sorted(os.sched_getaffinity(0))
-    prefixes = {f"{SUBNET}.{number}": create_namespace(stack, number, cores[number % len(cores)], arguments.mtu)
+    prefixes = {f"{SUBNET}.{number}":
+                create_namespace(stack, number, machine_count, cores[number % len(cores)], arguments.mtu)
                 for number in range(1, machine_count + 1)}
     for address, prefix in prefixes.items():
         start_process(stack, *prefix, arguments.program, "node", "--cluster", cluster_file, "--name", address,
@@ -66,6 +79,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--workers", type=int, default=7)
     parser.add_argument("--journals", type=int, default=3, help="0 lets the planner choose the roles")
+    # With TTL 0, a datagram leaves its namespace only if no socket there has joined the group.
+    parser.add_argument("--multicast-engines", type=int, default=0,
+                        help="send the feed by multicast, from this many further machines that run only engines")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--program", type=Path, default=PROGRAM)
     parser.add_argument("--unshared", action="store_true", help=argparse.SUPPRESS)

@@ -5,7 +5,7 @@
 
 namespace lomond::journal {
 
-// A replica collects its reports to peers and followers for this long, which no commit waits for.
+// A replica collects its replies to followers and its reports of new writers for this long, which no commit waits for.
 constexpr Duration kReplicaTickPeriod = 25 * kMillisecond;
 
 // The greatest age of the standby's batch. A larger batch would delay the next round, here and on a shared disk.

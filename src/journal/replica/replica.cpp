@@ -68,7 +68,7 @@ void Replica::finish_batch() {
   if (!is_serving_) finish_recovery();
   if (std::exchange(are_transfers_due_, false)) request_transfers();
   request_resends();
-  publish_changes(urgent_streams_);
+  publish_urgent_changes();
 }
 
 // Visiting a round's streams again takes about a tenth as long as the write. If they have only been appended to, the
@@ -100,35 +100,36 @@ void Replica::send_flush_replies() {
 
 void Replica::handle_tick() {
   ++tick_;
-  for (const std::size_t index : changed_streams_) streams_[index].is_changed = false;
-  publish_changes(changed_streams_);
+  for (const std::size_t index : changed_streams_) answer_waiting_reads(streams_[index]);
+  send_due_gossip();
   are_transfers_due_ = true;
   finish_batch();
 }
 
 bool Replica::is_tick_needed() const {
-  return !changed_streams_.empty() || !lagging_streams_.empty() || tick_ < open_round_end_tick_;
+  return !changed_streams_.empty() || gossip_tick_ || !lagging_streams_.empty() || tick_ < open_round_end_tick_;
 }
 
 void Replica::mark_changed(Stream& stream, bool is_urgent) {
   if (is_urgent || stream.state.is_bulk || stream.state.is_sealed()) {
     urgent_streams_.push_back(stream.stored.index);
-  } else if (!std::exchange(stream.is_changed, true)) {
-    changed_streams_.push_back(stream.stored.index);
+    return;
   }
+  stream.is_unreported = true;
+  if (!std::exchange(stream.is_changed, true)) changed_streams_.push_back(stream.stored.index);
 }
 
-// Informs the peers and the waiting readers of these streams, and clears the list.
-void Replica::publish_changes(std::vector<std::size_t>& stream_indices) {
-  if (stream_indices.empty()) return;
-  std::ranges::sort(stream_indices);
-  stream_indices.erase(std::ranges::unique(stream_indices).begin(), stream_indices.end());
-  send_gossip(stream_indices);
-  for (const std::size_t index : stream_indices) {
-    Stream& stream = streams_[index];
-    std::erase_if(stream.waiting_reads, [&](const WaitingRead& read) { return answer_read(stream, read); });
-  }
-  stream_indices.clear();
+void Replica::publish_urgent_changes() {
+  if (urgent_streams_.empty()) return;
+  std::ranges::sort(urgent_streams_);
+  urgent_streams_.erase(std::ranges::unique(urgent_streams_).begin(), urgent_streams_.end());
+  for (const std::size_t index : urgent_streams_) answer_waiting_reads(streams_[index]);
+  send_gossip(urgent_streams_);
+  urgent_streams_.clear();
+}
+
+void Replica::answer_waiting_reads(Stream& stream) {
+  std::erase_if(stream.waiting_reads, [&](const WaitingRead& read) { return answer_read(stream, read); });
 }
 
 void Replica::handle_message(ConnectionId connection_id, const HelloRequest& request) {
@@ -206,7 +207,9 @@ void Replica::append_batch(Stream& stream, const Append& append) {
 
 void Replica::drop_append(Stream& stream, std::uint64_t index) {
   stream.writer->first_dropped_index = std::min(index, stream.writer->first_dropped_index.value_or(index));
-  are_transfers_due_ |= interrupted_streams_.insert(stream.stored.index).second;
+  if (!interrupted_streams_.insert(stream.stored.index).second) return;
+  are_transfers_due_ = stream.needs_full_report = true;
+  mark_changed(stream, true);
 }
 
 void Replica::request_resends() {
@@ -239,7 +242,9 @@ void Replica::handle_message(ConnectionId connection_id, const ReadRequest& requ
   clients_[connection_id].sessions[request.session_id] = &stream;
   close_session(stream, read.key);
   const bool is_deferred = request.is_batched && stream.is_changed && !stream.state.is_sealed();
-  if (is_deferred || !answer_read(stream, read)) stream.waiting_reads.push_back(read);
+  if (!is_deferred && answer_read(stream, read)) return;
+  stream.waiting_reads.push_back(read);
+  if (!stream.state.is_bulk && stream.state.commit_length < stream.state.get_length()) mark_changed(stream, false);
 }
 
 // Returns false if the read has to wait.

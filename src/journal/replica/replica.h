@@ -70,6 +70,8 @@ class Replica {
 
   // Several times the period in which a writer sends batches to its standby.
   static constexpr std::uint64_t kTransferDelayTicks = 8;
+  // A writer's next append announces its commits, so reports of mere progress wait this long unless a peer asks.
+  static constexpr std::uint64_t kGossipPeriodTicks = 16;
 
   struct Stream;
 
@@ -114,8 +116,11 @@ class Replica {
     std::vector<WaitingRead> waiting_reads;
     std::uint64_t transfer_due_tick = 0;  // Until then, the missing records may be on their way from the writer.
     std::uint64_t max_peer_length = 0;    // No vote or commit_length of a peer exceeds it.
+    std::uint64_t requested_length = 0;   // A peer awaits the votes up to this length.
     bool is_changed = false;              // Since the last tick.
-    bool needs_full_report = true;        // A ProgressReport cannot describe the changes since the last report.
+    bool is_unreported = false;           // It has changed since its last report to the peers.
+    // A ProgressReport cannot describe the changes since the last report, or this replica needs the peers' reports.
+    bool needs_full_report = true;
     std::array<PeerStream, kReplicaCount> peers;
   };
 
@@ -149,7 +154,8 @@ class Replica {
   void drop_append(Stream& stream, std::uint64_t index);
   void request_resends();
   void mark_changed(Stream& stream, bool is_urgent);
-  void publish_changes(std::vector<std::size_t>& stream_indices);
+  void publish_urgent_changes();
+  void answer_waiting_reads(Stream& stream);
   bool answer_read(const Stream& stream, const WaitingRead& read);
   static bool is_lost(const Stream& stream);
 
@@ -163,6 +169,7 @@ class Replica {
   Incarnations make_view() const;
   void send_view();
   StreamReport make_report(const Stream& stream) const;
+  void send_due_gossip();
   void send_gossip(const std::vector<std::size_t>& stream_indices);
   void update_commit_length(Stream& stream);
   static bool can_copy_log(const Stream& stream, const StreamState& source);
@@ -187,8 +194,9 @@ class Replica {
   Incarnations view_{};  // Of the last ViewReply.
   bool is_serving_ = false;
   std::uint64_t tick_ = 0;
-  std::uint64_t open_round_end_tick_ = 0;    // Until then, writes to the log wait for a RoundPart::kLast.
-  std::optional<LogWrite> requested_write_;  // By a round of the current batch.
+  std::optional<std::uint64_t> gossip_tick_;  // When all unreported streams are due.
+  std::uint64_t open_round_end_tick_ = 0;     // Until then, writes to the log wait for a RoundPart::kLast.
+  std::optional<LogWrite> requested_write_;   // By a round of the current batch.
 
   std::deque<Stream> streams_;  // Parallel to Storage::get_streams.
   boost::unordered_flat_map<std::string, Stream*> streams_by_name_;
@@ -201,7 +209,7 @@ class Replica {
   std::array<Peer, kReplicaCount> peers_;
 
   // Stream indices.
-  std::vector<std::size_t> changed_streams_;   // Reported to peers and followers at the next tick.
+  std::vector<std::size_t> changed_streams_;   // Reported to followers at the next tick.
   std::vector<std::size_t> urgent_streams_;    // Reported at the end of the batch.
   std::set<std::size_t> lagging_streams_;      // A peer has a greater log.
   std::set<std::size_t> interrupted_streams_;  // An append was dropped.

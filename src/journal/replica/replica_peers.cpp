@@ -87,6 +87,30 @@ StreamReport Replica::make_report(const Stream& stream) const {
   return {stream.stored.index, stream.stored.log.name, stream.state, stream.vote, has_restorable_update(stream)};
 }
 
+// Ends the tick for changed_streams_. A full report also asks the peers for theirs, which a reader needs if the writer
+// has announced no commit since the last tick.
+void Replica::send_due_gossip() {
+  if (!gossip_tick_ && !changed_streams_.empty()) gossip_tick_ = tick_ + kGossipPeriodTicks;
+  std::vector<std::size_t> due_streams;
+  for (const std::size_t index : changed_streams_) {
+    Stream& stream = streams_[index];
+    stream.is_changed = false;
+    stream.needs_full_report |= !stream.waiting_reads.empty() && stream.state.commit_length < stream.state.get_length();
+    if (stream.needs_full_report || stream.requested_length > 0) {
+      stream.is_unreported = false;
+      due_streams.push_back(index);
+    }
+  }
+  changed_streams_.clear();
+  if (gossip_tick_ == tick_) {
+    gossip_tick_.reset();
+    for (const Stream& stream : streams_) {
+      if (stream.is_unreported) due_streams.push_back(stream.stored.index);
+    }
+  }
+  if (!due_streams.empty()) send_gossip(due_streams);
+}
+
 void Replica::send_gossip(const std::vector<std::size_t>& stream_indices) {
   Reply reply = GossipReply{incarnations_, 0, false};
   auto& gossip = std::get<GossipReply>(reply);
@@ -94,6 +118,8 @@ void Replica::send_gossip(const std::vector<std::size_t>& stream_indices) {
   for (const std::size_t index : stream_indices) {
     Stream& stream = streams_[index];
     const StreamState& state = stream.state;
+    stream.is_unreported = false;
+    if (stream.vote.length >= stream.requested_length) stream.requested_length = 0;
     if (std::exchange(stream.needs_full_report, false) || !state.is_created() || state.is_sealed() ||
         stream.vote.epoch != state.fence_epoch) {
       gossip.reports.push_back(make_report(stream));
@@ -130,6 +156,10 @@ void Replica::handle_gossip(int peer_index, const GossipReply& gossip) {
     }
     if (storage_.is_repaired()) raise_fence(stream, report.state.fence_epoch, report.state.is_bulk);
     peers_[peer_index].streams[report.stream_index] = &stream;
+    if (!gossip.is_complete) {
+      if (stream.vote.length < report.state.get_length()) stream.requested_length = report.state.get_length();
+      if (stream.is_unreported) mark_changed(stream, true);
+    }
     compare_with_peer(stream, peer_index);
   }
   for (const ProgressReport& report : gossip.progress_reports) {

@@ -1,6 +1,7 @@
 // Messages and simulated time of relayed steps and of reads, with healthy replicas and with one that is not.
 #include <gtest/gtest.h>
 
+#include "journal/journal_intervals.h"
 #include "tests/simulation/journal/checked_relay.h"
 
 namespace lomond::journal {
@@ -79,6 +80,34 @@ TEST(RoundsTest, BesideALocalReplicaBothPeersGetEachRoundUnlessOneIsSlow) {
   counts = {};
   scenario.run_sessions(1);
   EXPECT_LT(counts[2], kStepCount / 4);
+}
+
+TEST(RoundsTest, ReplicasReportTheProgressOfSteadyStreamsRarely) {
+  RelayScenario scenario;
+  for (int index = 0; index < 3; ++index) {
+    scenario.oracles.push_back({fmt::format("steady-{}", index)});
+    scenario.relay.add_session(scenario.oracles.back(), {100 * kStepCount, 200 * kMicrosecond, 0, 1});
+  }
+  scenario.simulator.run_for(kSecond);
+  for (ReplicaNode& replica : scenario.replicas) replica.gossip_count = 0;
+  scenario.simulator.run_for(4 * kSecond);
+  // A report to both peers at each tick would be 320 messages.
+  for (const ReplicaNode& replica : scenario.replicas) EXPECT_LE(replica.gossip_count, 24);
+}
+
+// No later append tells the replicas that the record is committed.
+TEST(RoundsTest, ReaderGetsTheLastRecordOfAnIdleWriterWithinTwoTicks) {
+  RelayScenario scenario;
+  StreamWriter writer(scenario.clients[1].group, "idle", false, 1, StreamWriter::Owner::kWriter);
+  scenario.simulator.run_for(kSecond);
+  for (std::uint64_t index = 0; index < 40; ++index) {
+    writer.append_record(to_bytes("record"));
+    scenario.clients[1].group.send_round();
+    scenario.measure_wait([&] { return writer.is_on_all_replicas(); });
+    scenario.simulator.run_for(static_cast<Duration>(index) * 3 * kMillisecond);
+    const StreamReader reader(scenario.clients[2].group, "idle", index, ReadMode::kFollow);
+    EXPECT_LT(scenario.measure_wait([&] { return reader.has_batch(); }), 2 * kReplicaTickPeriod) << index;
+  }
 }
 
 // The last client has a shared disk. Its rounds are large enough to leave in parts.

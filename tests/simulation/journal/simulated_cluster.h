@@ -124,6 +124,7 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
   Duration max_disk_delay = kMillisecond;
   Timestamp disk_stalled_until = 0;  // No task runs until then.
   std::optional<int> colocated_peer_index;
+  std::size_t gossip_count = 0;
 
  private:
   void handle_connect(int replica_index) override;
@@ -132,7 +133,10 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
   void handle_request(ConnectionId connection_id, const Request& request) override;
   void handle_client_disconnect(ConnectionId connection_id) override;
   void discard_memory() override;
-  void send_reply(ConnectionId connection_id, const Reply& reply) override { send_to_client(connection_id, reply); }
+  void send_reply(ConnectionId connection_id, const Reply& reply) override {
+    gossip_count += std::holds_alternative<GossipReply>(reply) ? 1 : 0;
+    send_to_client(connection_id, reply);
+  }
   void send_to_peer(int peer_index, const Request& request) override { send_to_replica(peer_index, request); }
   bool is_colocated(int peer_index) const override { return peer_index == colocated_peer_index; }
   void start_task(TaskQueue queue, Task task) override;
