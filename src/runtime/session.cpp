@@ -1,6 +1,7 @@
 #include "runtime/session.h"
 
 #include "base/counters.h"
+#include "base/hash.h"
 #include "base/planted_bug.h"
 #include "base/profiling/activity_timer.h"
 #include "io/event_loop.h"
@@ -10,7 +11,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kCheckpointFormatVersion = 9;
+constexpr std::uint32_t kCheckpointFormatVersion = 10;
 
 // A record of the session's checkpoint stream has kCheckpointFormatVersion, SessionEnd::recomputed_from_event and, as
 // bytes, either nothing or this, the queue's delivery stamps and the FeedChecksums.
@@ -133,24 +134,24 @@ void Session::start_or_recover(SliceSource& slices) {
   runner_.emplace(setup_.header, construct_strategy(setup_.create_strategy, monitor_), monitor_);
   const bool may_have_lost_records = setup_.wait_for_commits && sink_->may_have_lost_records();
   Bytes checkpoint = is_recovering_ || may_have_lost_records ? read_last_checkpoint() : Bytes();
-  const bool is_stale = !checkpoint.empty() && !is_checkpoint_covered(checkpoint);
+  const std::optional<std::uint64_t> first_record_index =
+      checkpoint.empty() ? 1 : restore_checkpoint(slices, checkpoint);
+  const bool is_stale = !first_record_index;
   if (is_stale) checkpoint.clear();
-  const std::uint64_t first_record_index = checkpoint.empty() ? 1 : restore_checkpoint(slices, checkpoint);
   if (!queue_) start_strategy(slices);
   // A takeover at the first checkpoint would become part of the recorded delays.
   if (!checkpoint_sink_ && setup_.checkpoint_slices > 0 && setup_.header.config.clock == ClockMode::kWall) {
     checkpoint_sink_ = store_.open_sink(get_checkpoint_stream(setup_), StreamClass::kDependent);
   }
   if (is_recovering_) {
-    const auto source = store_.open_source(setup_.stream, first_record_index, ReadMode::kCommitted);
+    const auto source = store_.open_source(setup_.stream, first_record_index.value_or(1), ReadMode::kCommitted);
     SessionReader reader(*source);
     recover_entries(reader);
     ++get_counter("sessions_recovered");
   }
   if (is_stale || (may_have_lost_records && input_count_ < recomputed_from_event_.value_or(UINT64_MAX))) {
-    // The new records may have other boundaries, so a stale checkpoint must be replaced before the stream reaches it.
     recomputed_from_event_ = std::min(input_count_, recomputed_from_event_.value_or(UINT64_MAX));
-    if (!is_bug_planted("keep_stale_checkpoint")) append_checkpoint(checkpoint);
+    append_checkpoint(checkpoint);
     checkpoint_sink_->wait_for_commit();
   }
 }
@@ -162,15 +163,24 @@ Bytes Session::read_last_checkpoint() {
   const Bytes record = read_last_record(store_, get_checkpoint_stream(setup_), *checkpoint_sink_);
   Decoder decoder(record);
   const auto version = decoder.read<std::uint32_t>();
-  LOMOND_CHECK(version == kCheckpointFormatVersion, "checkpoint version={}", version);
+  LOMOND_CHECK(version <= kCheckpointFormatVersion, "checkpoint version={}", version);
   decoder.read_into(recomputed_from_event_);
-  return decoder.read_last<Bytes>();
+  return version == kCheckpointFormatVersion ? decoder.read_last<Bytes>() : Bytes();
 }
 
-// Returns false if the journal has lost records to which the checkpoint refers.
-bool Session::is_checkpoint_covered(ByteSpan encoding) {
-  const auto checkpoint = Decoder(encoding).read<Checkpoint>();
-  return checkpoint.record_count <= sink_->get_record_count() && states_.has_state(checkpoint.runner_state);
+// Returns false if the journal has lost the last record that the checkpoint covers, even if it has another in its
+// place.
+bool Session::is_checkpoint_covered(std::uint64_t record_count, ByteSpan encoding) {
+  if (record_count > sink_->get_record_count()) return false;
+  const auto source = store_.open_source(setup_.stream, record_count - 1, ReadMode::kCommitted);
+  SessionEntry entry;
+  SessionDecoder decoder;
+  decoder.context.ignore_missing_context();
+  for (Decoder entries(source->read_record().value()); !entries.is_at_end();) {
+    decoder.decode_entry(entries, entry);
+    if (const auto* digest = std::get_if<CheckpointDigest>(&entry)) return digest->hash == hash_bytes(encoding);
+  }
+  return is_bug_planted("match_checkpoint_by_count");
 }
 
 void Session::append_checkpoint(ByteSpan encoding) {
@@ -178,11 +188,16 @@ void Session::append_checkpoint(ByteSpan encoding) {
   checkpoint_sink_->append_record(encode_value(kCheckpointFormatVersion, recomputed_from_event_, encoding));
 }
 
-// Returns the index of the first record that the restored state does not cover.
-std::uint64_t Session::restore_checkpoint(SliceSource& slices, ByteSpan encoding) {
-  Checkpoint checkpoint;
+// Returns the index of the first record that the restored state does not cover, or nullopt, and changes nothing, if the
+// journal has lost records to which the checkpoint refers.
+std::optional<std::uint64_t> Session::restore_checkpoint(SliceSource& slices, ByteSpan encoding) {
+  Decoder decoder(encoding);
+  auto checkpoint = decoder.read<Checkpoint>();
+  if (!is_checkpoint_covered(checkpoint.record_count, encoding)) return std::nullopt;
+  const std::optional<Bytes> runner_state = states_.read_state(checkpoint.runner_state);
+  if (!runner_state) return std::nullopt;
   std::vector<DeliveryStamp> stamps;
-  Decoder(encoding).read_into(checkpoint, stamps, feed_checksums_);
+  decoder.read_into(stamps, feed_checksums_);
   input_count_ = checkpoint.mark.position.input_count;
   restored_event_indices_ = std::move(checkpoint.restored_event_indices);
   restored_event_indices_.push_back(input_count_);
@@ -190,7 +205,7 @@ std::uint64_t Session::restore_checkpoint(SliceSource& slices, ByteSpan encoding
   output_digest_ = checkpoint.mark.output_digest;
   queue_.emplace(setup_.header, slices, checkpoint.mark.position);
   for (const ReportInput& report : checkpoint.pending_reports) queue_->add_report(report);
-  runner_->restore_state(states_.read_state(checkpoint.runner_state));
+  runner_->restore_state(*runner_state);
   driver_.attach_session(*this);
   driver_.recover_entry(decode_value<SessionEntry>(checkpoint.driver_entry));
   for (const DeliveryStamp& stamp : stamps) {
@@ -352,19 +367,21 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
   if (!states_.admit_checkpoint()) return;
   auto runner_state = runner_->save_state();
   if (!runner_state) return;
-  // A checkpoint must never refer to records that a crash can lose.
-  append_record();
-  writer_->reset_context();
-  sink_->wait_for_commit();
   const auto& reports = queue_->get_pending_reports();
-  const Checkpoint checkpoint{sink_->get_record_count(),
+  const Checkpoint checkpoint{sink_->get_record_count() + 1,
                               make_mark(),
                               {reports.begin(), reports.end()},
                               encode_value(driver_entry),
                               states_.write_state(std::move(*runner_state)),
                               restored_event_indices_};
   const std::vector<DeliveryStamp> stamps(queue_->get_stamps().begin(), queue_->get_stamps().end());
-  append_checkpoint(encode_value(checkpoint, stamps, feed_checksums_));
+  const Bytes encoding = encode_value(checkpoint, stamps, feed_checksums_);
+  writer_->write_entry(CheckpointDigest{hash_bytes(encoding)});
+  append_record();
+  writer_->reset_context();
+  // A checkpoint must never refer to records that a crash can lose.
+  sink_->wait_for_commit();
+  append_checkpoint(encoding);
   ++get_counter("checkpoints_written");
 }
 

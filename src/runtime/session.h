@@ -86,8 +86,8 @@ class Session {
   void start_strategy(SliceSource& slices);
   void start_or_recover(SliceSource& slices);
   Bytes read_last_checkpoint();
-  bool is_checkpoint_covered(ByteSpan encoding);
-  std::uint64_t restore_checkpoint(SliceSource& slices, ByteSpan encoding);
+  bool is_checkpoint_covered(std::uint64_t record_count, ByteSpan encoding);
+  std::optional<std::uint64_t> restore_checkpoint(SliceSource& slices, ByteSpan encoding);
   void append_checkpoint(ByteSpan encoding);
   std::optional<SessionEnd> recover_entries(SessionReader& reader);
   void recover_inputs(std::uint64_t frontier, std::optional<FrontierDigest> digest);

@@ -10,6 +10,7 @@ from promises.encoding import Decoder, hash_bytes
 (FRONTIER, OUTPUT, REPORT_INPUT, INHERITED_TIMER, DELIVERY_STAMP, ARRIVAL_STAMP, MARK, VENUE_CHECKPOINT,
  REPLAY_POSITION, POSITIONAL_SESSION_END, CLIENT_TOKEN, FRONTIER_DIGEST, SAVED_FORECAST, SESSION_END,
  SAVED_PREDICTION, DELIVERED_REPORTS, PREDICTION_MODE) = range(17)
+CHECKPOINT_DIGEST = 40
 ORDER_COMMAND, TIMER_COMMAND, SIGNAL_COMMAND = range(3)
 CHUNK_INFO_LAYOUT = "uuuuu"
 CLIENT_TOKEN_LAYOUT = "7741"  # The text has 14 bytes.
@@ -136,7 +137,7 @@ def decode_session(records: list[bytes]) -> SavedSession:
                 session.delivered_report_counts[session.order_count] = decoder.read_unsigned()
             elif entry == CLIENT_TOKEN:
                 decoder.read_fields(CLIENT_TOKEN_LAYOUT)
-            elif entry in (FRONTIER_DIGEST, ARRIVAL_STAMP, PREDICTION_MODE):
+            elif entry in (FRONTIER_DIGEST, ARRIVAL_STAMP, PREDICTION_MODE, CHECKPOINT_DIGEST):
                 decoder.read_unsigned()
             else:
                 raise ValueError(f"unexpected session entry index={entry}")

@@ -108,6 +108,9 @@ template <> struct Schema<SavedPrediction> : StructSchema<Positional{4},
 template <> struct Schema<PredictionMode> : StructSchema<Positional{1},
     Field<1, &PredictionMode::is_reproducible>> {};
 
+template <> struct Schema<CheckpointDigest> : StructSchema<Positional{1},
+    Field<1, &CheckpointDigest::hash>> {};
+
 template <> struct Schema<InheritedTimer> : StructSchema<Positional{1},
     Field<1, &InheritedTimer::output>> {};
 

@@ -200,6 +200,12 @@ struct FrontierDigest {
   bool matches_digest(std::uint64_t input_digest) const { return bits == static_cast<std::uint32_t>(input_digest); }
 };
 
+// In the last record that a checkpoint covers: the hash of that checkpoint. Records that are computed again after a
+// loss can have other boundaries, so the record count alone does not identify them.
+struct CheckpointDigest {
+  std::uint64_t hash = 0;
+};
+
 struct TradingTotals {
   std::uint64_t order_messages = 0;
   std::uint64_t fills = 0;
@@ -265,6 +271,6 @@ struct SessionEnd {
 using SessionEntry =
     std::variant<Frontier, Output, ReportInput, InheritedTimer, DeliveryStamp, ArrivalStamp, Mark, VenueCheckpoint,
                  ReplayPosition, SessionEnd, ClientToken, FrontierDigest, SavedForecast, SavedPrediction,
-                 DeliveredReports, PredictionMode, ClientOrderLabel, AccountQueryResponse>;
+                 DeliveredReports, PredictionMode, ClientOrderLabel, AccountQueryResponse, CheckpointDigest>;
 
 }  // namespace lomond

@@ -67,7 +67,8 @@ using StoredEntries = EntryTable<
     PositionalEntry<15, DeliveredReports>,
     PositionalEntry<16, PredictionMode>,
     PositionalEntry<30, ClientOrderLabel>,
-    PositionalEntry<31, AccountQueryResponse>>;
+    PositionalEntry<31, AccountQueryResponse>,
+    PositionalEntry<40, CheckpointDigest>>;
 // clang-format on
 
 std::uint64_t hash_positional(const auto& value) {

@@ -11,6 +11,7 @@ struct StoredState {
   Bytes content;  // Of a small state.
   std::uint64_t size = 0;
   std::uint64_t first_part_index = 0;
+  std::uint64_t part_digest = 0;  // After a loss, the parts of another state can have the same indices.
 };
 
 class StateStore {
@@ -27,9 +28,8 @@ class StateStore {
   bool admit_checkpoint();
   // The parts are committed when it returns.
   StoredState write_state(Bytes state);
-  // False if the journal has lost a part.
-  bool has_state(const StoredState& stored);
-  Bytes read_state(const StoredState& stored);
+  // Returns nullopt if the journal has lost a part.
+  std::optional<Bytes> read_state(const StoredState& stored);
 
  private:
   JournalStore& store_;

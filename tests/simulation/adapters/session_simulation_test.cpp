@@ -181,8 +181,7 @@ class Simulation {
   // crashes, and commits at other events than the first. Returns the frontier of the surviving records.
   std::pair<SessionEnd, std::uint64_t> recompute_lost_records() {
     const auto truncate_stream = [this](const std::string& stream) {
-      store_.truncate_stream(stream,
-                             random_.draw_below(store_.open_sink(stream, StreamClass::kDependent)->get_record_count()));
+      store_.truncate_stream(stream, random_.draw_below(count_records(stream)));
     };
     truncate_stream("original");
     truncate_stream("replay");
@@ -194,6 +193,18 @@ class Simulation {
     SessionSetup setup = make_setup("original");
     setup.checkpoint_slices *= random_.draw_below(2);
     return {run_in_process(setup, true), input_count};
+  }
+
+  // A second loss: the checkpoint stream returns to the first attempt's checkpoints, and the session's stream only
+  // loses its end.
+  SessionEnd recompute_with_first_checkpoints(std::uint64_t checkpoint_count) {
+    store_.truncate_stream("checkpoint/original", random_.draw_below(checkpoint_count + 1));
+    store_.truncate_stream("original", count_records("original") - 1);
+    return run_in_process(make_setup("original"), true);
+  }
+
+  std::uint64_t count_records(const std::string& stream) {
+    return store_.open_sink(stream, StreamClass::kDependent)->get_record_count();
   }
 
   // With has_local_venue, a step needs one record instead of two.
@@ -285,11 +296,18 @@ std::string simulate_lost_records(std::uint64_t seed) {
   const std::string expected = describe_result(simulation.run_reference());
   if (simulation.run_first_attempt().recomputed_from_event) return "the first attempt reports a recomputation";
   simulation.replay_with_faults("original");
+  const std::uint64_t checkpoint_count = simulation.count_records("checkpoint/original");
   const auto [end, input_count] = simulation.recompute_lost_records();
   if (describe_result(end) != expected) return describe_result(end);
   if (end.recomputed_from_event != input_count) return fmt::format("recomputed_from_event is not {}", input_count);
   const std::string replayed = describe_result(simulation.replay_with_faults("original"));
-  return replayed == expected ? "" : "replay: " + replayed;
+  if (replayed != expected) return "replay: " + replayed;
+  try {
+    const std::string third = describe_result(simulation.recompute_with_first_checkpoints(checkpoint_count));
+    return third == expected ? "" : "third attempt: " + third;
+  } catch (const Error& error) {
+    return fmt::format("third attempt: {}", error.what());
+  }
 }
 
 TEST(SessionSimulation, LostRecordsAreRecomputedAndReported) {
@@ -298,7 +316,7 @@ TEST(SessionSimulation, LostRecordsAreRecomputedAndReported) {
 }
 
 TEST(SessionSimulation, DetectsAStaleCheckpoint) {
-  setenv("LOMOND_PLANTED_BUG", "keep_stale_checkpoint", 1);
+  setenv("LOMOND_PLANTED_BUG", "match_checkpoint_by_count", 1);
   std::uint64_t seed = 0;
   while (seed < 100 && simulate_lost_records(seed).empty()) ++seed;
   unsetenv("LOMOND_PLANTED_BUG");

@@ -29,7 +29,15 @@ TEST(StateStore, RestartedWorkerReadsStatesOfEachSize) {
 
 TEST(StateStore, RefusesAStateWhosePartsAreMissing) {
   MemoryStore journal;
-  EXPECT_THROW(StateStore(journal, "sim/a").read_state({.size = StateStore::kPartSize}), Error);
+  EXPECT_FALSE(StateStore(journal, "sim/a").read_state({.size = StateStore::kPartSize}));
+}
+
+TEST(StateStore, RefusesAStateWhosePartsWereLostAndReplaced) {
+  MemoryStore journal;
+  const StoredState stored = StateStore(journal, "sim/a").write_state(draw_state(StateStore::kPartSize));
+  journal.truncate_stream("state/sim/a", 0);
+  StateStore(journal, "sim/a").write_state(Bytes(StateStore::kPartSize));
+  EXPECT_FALSE(StateStore(journal, "sim/a").read_state(stored));
 }
 
 }  // namespace
