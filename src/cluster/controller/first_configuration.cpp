@@ -76,7 +76,8 @@ std::set<NodeIndex> find_abandoned_replicas(const LaunchSetup& setup, const std:
                      suggest_or_list_names(name, known_names));
   }
   // A cluster file without most of the replicas' machines is probably the wrong one.
-  if (setup.recomputable_streams && 2 * std::ranges::count(stored->machines, kNoMachine) < std::ssize(stored->machines))
+  if (setup.recomputable_streams &&
+      2 * std::ranges::count(stored->machines, kNoMachine) <= std::ssize(stored->machines))
     return replicas;
   for (const NodeIndex replica : replicas) {
     for (const NodeIndex peer : get_peers(replica)) {
@@ -108,12 +109,15 @@ std::string explain_missing_replicas(const LaunchSetup& setup, const LaunchReque
       obstacle = describe_replica(peer) + " has not recovered yet";
     }
   }
+  std::string remedy = ", or repeat the command with --abandon-disk " + get_machine_name(replica);
+  if (!obstacle.empty()) {
+    remedy = setup.recomputable_streams ? remedy + " and the other missing machines, which recomputes their records"
+                                        : ". Abandoning its disk could lose commits, because " + obstacle;
+  }
   return fmt::format(
       "the run cannot resume without {}, which has not joined. Check its disk, its secret and that `lomond node` runs, "
       "and repeat the command{}",
-      describe_replica(replica),
-      obstacle.empty() ? ", or repeat the command with --abandon-disk " + get_machine_name(replica)
-                       : ". Abandoning its disk could lose commits, because " + obstacle);
+      describe_replica(replica), remedy);
 }
 
 Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchRequest& request) {

@@ -1,5 +1,7 @@
 #include "cluster/controller/placement_query.h"
 
+#include <ranges>
+
 #include "base/planted_bug.h"
 
 namespace lomond {
@@ -8,6 +10,9 @@ namespace {
 bool has_run_files(const std::vector<std::optional<StoredLaunch>>& answers, MachineIndex machine) {
   return machine != kNoMachine && answers[machine] && answers[machine]->has_run_files;
 }
+
+// Launches without most replicas' machines take the multiples of this, and all others skip them.
+constexpr LaunchNumber kMinorityLaunchInterval = 16;
 
 }  // namespace
 
@@ -59,6 +64,34 @@ bool PlacementQuery::has_majority_with_files() const {
   const std::optional<StoredPlacement>& placement = find_latest_launch().placement;
   const auto has_files = [this](MachineIndex machine) { return has_run_files(answers, machine); };
   return placement && 2 * std::ranges::count_if(placement->machines, has_files) > std::ssize(placement->machines);
+}
+
+// A few lost machines can hold half of the replicas. A command that lacks more of them has probably come too early.
+bool PlacementQuery::can_abandon_missing_disks(bool is_relaunch) const {
+  if (has_majority_with_files()) return true;
+  const std::optional<StoredPlacement>& placement = find_latest_launch().placement;
+  const auto has_files = [this](MachineIndex machine) { return has_run_files(answers, machine); };
+  const auto machines = std::views::iota(MachineIndex{0}, static_cast<MachineIndex>(answers.size()));
+  return placement && 2 * std::ranges::count_if(machines, has_files) > std::ssize(answers) &&
+         (is_relaunch || 2 * std::ranges::count_if(placement->machines, has_files) == std::ssize(placement->machines));
+}
+
+bool PlacementQuery::has_survivors_with_files() const {
+  const std::optional<StoredPlacement>& placement = find_latest_launch().placement;
+  const auto has_files = [&](NodeIndex replica) { return has_run_files(answers, placement->machines[replica]); };
+  for (NodeIndex replica = 0; placement && replica < placement->machines.size(); ++replica) {
+    if (!has_files(replica) && std::ranges::none_of(get_peers(replica), has_files)) return false;
+  }
+  return true;
+}
+
+// Two majorities of the replicas share a machine, and so do two majorities of the machines, but not one of each.
+LaunchNumber PlacementQuery::choose_launch_number(LaunchNumber last_number, bool abandons_missing_disks) const {
+  const LaunchNumber number = std::max(last_number, find_last_number()) + 1;
+  const LaunchNumber remainder = number % kMinorityLaunchInterval;
+  if (abandons_missing_disks && !has_majority_with_files())
+    return number + (kMinorityLaunchInterval - remainder) % kMinorityLaunchInterval;
+  return remainder == 0 ? number + 1 : number;
 }
 
 bool PlacementQuery::has_quorums_with_files() const {

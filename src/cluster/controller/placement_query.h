@@ -36,6 +36,13 @@ struct PlacementQuery {
   // Returns whether the machines of most replicas have answered that they have the run's files. One of them has then
   // joined any later launch that did without the others.
   bool has_majority_with_files() const;
+  // Returns whether a run whose records follow from the tape may start without the machines that have not answered.
+  // is_relaunch says that this launcher has followed the last launch, which has lost its controller.
+  bool can_abandon_missing_disks(bool is_relaunch) const;
+  // Returns whether the machine of a replica of each group has answered that it has the run's files.
+  bool has_survivors_with_files() const;
+  // Returns a number above last_number that no launcher on the other side of a partition chooses.
+  LaunchNumber choose_launch_number(LaunchNumber last_number, bool abandons_missing_disks) const;
   // Returns whether the machines of two replicas of each group have answered that they have the run's files.
   bool has_quorums_with_files() const;
 };

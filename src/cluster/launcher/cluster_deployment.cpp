@@ -161,7 +161,9 @@ class ClusterDeployment final : public Deployment {
   }
 
   // Whether the launch can do without any missing machines, because their records follow from the tape.
-  bool can_recompute() const { return plan_.setup.recomputable_streams && query_.has_majority_with_files(); }
+  bool can_recompute() const {
+    return plan_.setup.recomputable_streams && query_.can_abandon_missing_disks(is_relaunch_);
+  }
 
   // The layout has waited for the machines already. Only a machine with a replica is worth a second wait.
   bool is_query_complete() {
@@ -170,6 +172,8 @@ class ClusterDeployment final : public Deployment {
       if (query_.answers[machine] || has_refused(machine)) continue;
       const MachineSpec& spec = plan_.setup.machines[machine];
       if (get_step_duration() < (spec.is_absent ? 0 : get_timeouts().get_silence_timeout())) return false;
+      // The missing machines have been silent for longer than a controller would have waited.
+      if (is_relaunch_ && can_recompute() && query_.has_survivors_with_files()) continue;
       const Duration timeout = can_recompute() ? get_timeouts().get_loss_timeout() : get_timeouts().get_long_timeout();
       if (!is_required(machine, placement) || get_step_duration() >= timeout) continue;
       if (!std::exchange(has_announced_wait_, true))
@@ -185,7 +189,7 @@ class ClusterDeployment final : public Deployment {
     };
     if (plan_.number != 0 && std::ranges::any_of(query_.answers, has_closed_launch))
       throw Error("another command has ended or resumed the run");
-    request_ = {std::max(plan_.number, query_.find_last_number()) + 1,
+    request_ = {query_.choose_launch_number(plan_.number, can_recompute()),
                 {},
                 plan_.planned_machines,
                 query_.find_latest_launch().placement,
@@ -315,7 +319,10 @@ class ClusterDeployment final : public Deployment {
   void check_controller() {
     const Timestamp now = get_monotonic_time();
     controller_silence_ += std::min(now - std::exchange(check_time_, now), kControlTickInterval);
-    const Duration timeout = std::max(get_timeouts().failure, 2 * get_timeouts().get_silence_timeout());
+    // Without the voters, nobody moves the sessions of lost machines. A restart changes no result in virtual time.
+    const bool is_urgent = plan_.setup.recomputable_streams &&
+                           !get_configuration().is_quorum(std::bind_front(&ClusterDeployment::is_answering, this));
+    const Duration timeout = std::max(is_urgent ? 0 : get_timeouts().failure, 2 * get_timeouts().get_silence_timeout());
     if (get_configuration().phase != RunPhase::kRunning || controller_silence_ < timeout) return;
     // With fewer, it may be the launcher that is cut off.
     std::size_t answering_count = 0;
@@ -344,6 +351,7 @@ class ClusterDeployment final : public Deployment {
           "the machines cannot elect a controller; check that each reaches the port of the others' `lomond node`");
     }
     log_error("the machines cannot elect a controller, so the run starts again from its journal");
+    is_relaunch_ = true;
     repeat_query();
   }
 
@@ -384,6 +392,7 @@ class ClusterDeployment final : public Deployment {
   Timestamp check_time_ = step_time_;
   Duration controller_silence_ = 0;  // For how long no machine has reported a controller. A pause does not count.
   int failed_launch_count_ = 0;
+  bool is_relaunch_ = false;
   bool is_superseded_ = false;
   Timer tape_hash_timer_;
   ClusterFileWatcher cluster_file_watcher_{arguments_.archive.get_record().cluster_file};
