@@ -15,7 +15,6 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 | Several altered feed events get a range | `test_first_of_many_altered_feed_events_is_named` | A saved hash for each event, which is the cost that [digests](decisions/feed-by-reference.md) avoid. See [the bug](bugs/verdicts/misdelivered-event-got-a-range.md) |
 | On the wall clock, a report that an adapter delays gets `environment` | `test_report_that_the_host_delays_on_the_wall_clock_is_blamed_on_the_adapter` | None: the same delay from the network or the scheduler gives the same journal, so `adapter` would be wrong for that run. A second stamp at the socket would show where the time went |
 | An exception after a caught allocation failure gets `incomplete` | `test_exception_after_a_caught_allocation_failure_is_a_divergence` | [None: it can be that failure's consequence](bugs/strategy-process/caught-allocation-failure-hid-a-divergence.md) |
-| A strategy that compares the clock with a raw reading of it gets `strategy` | `test_strategy_that_compares_two_readings_of_the_clock_is_identical` | Shift the clock below the C library, [in the vDSO](decisions/shifted-clock.md) |
 | The command that reproduces a random strategy's divergence can match by chance | `test_reproducing_command_repeats_the_divergence_of_a_random_strategy` | None while a strategy can read randomness that Lomond does not record. The verdict and its event are right |
 | A truncated packet at a gap that another channel fills is taken for that copy | `test_truncated_last_packet_at_a_gap_that_another_channel_fills_is_reported` | [None: the capture can equal a complete one](bugs/tape/truncated-header-before-late-packets.md) |
 | An order that arrives after the seal has no report | `test_order_that_arrives_after_the_seal_is_rejected` | [None: the venue has to end](bugs/venue/orders-unanswered-at-the-seal.md). The order has no effect |

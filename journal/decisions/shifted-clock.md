@@ -13,29 +13,38 @@ A false time is harmless only while it meets no true one. No list of the places 
 | A time namespace | It does not cover `CLOCK_REALTIME` |
 | Only real clocks, with replays one second later | It can change no result, but misses seeds from the date and tests such as `datetime.now().hour > 15` |
 | Shift a replay, and confirm a difference with a second shift | Rejected. A wait that ends early makes the outputs depend on a race, so two shifts differ for a correct strategy too |
-| **Shift a replay while the kernel shows that it only computes; otherwise the real clock, one second later** | Chosen |
-
-Only the chosen option was built.
+| Shift four functions of the C library back, while the kernel shows that the replay only computes | Built (4edc6d1) and replaced. `ftime`, a raw system call, the vDSO, `fstat` and `/proc/stat` gave the real time beside the false one, and any wait, write or thread ended the shift |
+| Keep that, and confirm a difference with a control | Rejected. Outputs are f(shifted, real). A seed is g(shifted) and a comparison is h(shifted - real), and no choice of shifts tells them apart while the real time stays readable |
+| Another time zone instead of another clock | Rejected. It misses seeds from UTC, and blames a strategy that formats the tape's time as local time |
+| **Shift a replay ahead, below every library, while its system calls behave as they would on that day; otherwise the real clock, one second later** | Chosen |
 
 ## Mechanism
 
-`sim` and `live` have the real clock, so no order, fill or P&L can depend on the shift. A replay turns on Syscall User Dispatch (Linux 5.11), which needs no privilege and, unlike
-seccomp, is switched by one byte in memory and ends at `fork`. During a call of the strategy, a signal handler executes the system calls of a short list: memory, reading files, printing.
-With only those, the process is a function of its inputs, its files and the time that it was told, so a difference is a true dependence on that time.
+`sim` and `live` have the real clock, so no order, fill or P&L can depend on the shift. A process learns the time only from the vDSO or from a system call, and a replay controls both:
+
+- It overwrites the three clock functions in its own copy of the vDSO, through `/proc/self/mem`. No function of the C library that reads a clock is wrapped.
+- It turns on Syscall User Dispatch (Linux 5.11), which needs no privilege and, unlike seccomp, is switched by one byte in memory and ends at `fork`. During a call of the strategy, a signal handler executes
+  the system calls of a list. It shifts the results of the clock calls and the times of files that changed since its start, and converts the deadlines of `futex` and `clock_nanosleep`.
+  `pthread_create`, which was wrapped already for failed allocations, turns the dispatch on in the new thread.
+
+The replay is then an execution that could really happen 400 days later, with the same files, so a difference is a true dependence on the time. That is why the clock is ahead: a clock that is behind
+meets files from its future. A `stat` of an older data file by name still ends the shift, because a test of a model's age is no defect of tonight's run. So does a file of `/proc` or `/sys` outside a short list.
 
 Any other system call ends the shift. If the clock has been read, or is read later, the process kills itself before that call runs. An exception, a crash or a timeout after a read does the same.
 The host starts one more process, which waits for the original session's header and one more second, and has the real clock. That counts as no failure.
 
-An unlisted system call thus costs one restart. An unlisted way to read the clock gives the real time, and is merely not exposed.
+An unlisted system call thus costs one restart, and there is no list of library functions.
 
 ## Costs
 
 - Two stores instead of one per call, and one per run of feed events.
-- A replay of a strategy that reads the clock and has threads constructs twice and ends one second later. `import logging` reads the clock.
-- For such a strategy, a seed from the date is no longer exposed. Neither is a seed from the seconds that is first taken after the replay has caught up with `live`.
+- Every reading of a clock in a replay's process is a system call. Lomond itself made 1,493 in the replay of a market maker on 2 M messages.
+- A replay of a strategy that reads the clock and starts a process or connects constructs twice and ends one second later. `import logging` reads the clock.
+- For such a strategy, a seed from the date is not exposed. Neither is a seed from the seconds that is first taken after the replay has caught up with `live`.
 - A seed from the date gives `strategy` for `live` against `replay` only, and `lomond replay` reproduces it only on another day.
+- A kernel that refuses writes to `/proc/self/mem` gives every replay the restart.
 
 ## Not built
 
-A strategy that subtracts a reading of `ftime`, of a raw system call or of a private vDSO call from one of `time` sees 400 days on a replay. Patching the vDSO would close that.
-So does one that compares the clock with the boot time in `/proc/stat`, or with a [file time](../bugs/strategy-process/file-time-met-shifted-clock.md) from `fstat` or of a program file.
+- The shift across `fork` and `execve`. A connection can never have it, because the peer has the real time.
+- Code that decodes the kernel's `[vvar]` page itself reads the real time.

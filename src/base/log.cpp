@@ -4,8 +4,6 @@
 #include <cstdio>
 #include <ctime>
 
-#include "base/next_definition.h"
-
 namespace lomond {
 namespace {
 std::string log_name = "lomond";
@@ -16,7 +14,7 @@ void set_log_name(std::string name) { log_name = std::move(name); }
 
 void write_log_line(std::string_view level, std::string_view message) {
   timespec time{};
-  LOMOND_NEXT_DEFINITION(clock_gettime)(CLOCK_REALTIME, &time);  // A strategy's calls see a shifted clock.
+  clock_gettime(CLOCK_REALTIME, &time);
   const auto line = fmt::format("time={}.{:06} level={} node={} message={:?}\n", time.tv_sec, time.tv_nsec / 1000,
                                 level, log_name, message);
   ++pending_line_count;

@@ -8,9 +8,12 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 #include <climits>
+#include <ctime>
 
 #include "base/next_definition.h"
+#include "base/planted_bug.h"
 
 namespace lomond {
 namespace {
@@ -80,6 +83,8 @@ int dup2(int source, int target) noexcept {
 
 int dup3(int source, int target, int flags) noexcept {
   if (source != target) lomond::check_closed_range(target, target);
+  if (lomond::is_bug_planted("invalid_time_address"))
+    timespec_get(std::bit_cast<timespec*>(alignof(timespec)), TIME_UTC);
   return LOMOND_NEXT_DEFINITION(dup3)(source, target, flags);
 }
 

@@ -102,7 +102,8 @@ class Worker {
   // A generator that is seeded from the time must get another seed than in the original session.
   void vary_system_clock() {
     CallMonitor& monitor = get_page().monitor;
-    if (!monitor.needs_real_clock) return shift_system_clock(monitor);
+    if (!monitor.needs_real_clock)
+      return shift_system_clock(monitor, Path(launch_.builds_directory).parent_path() / "work");
     store_.open_source(get_original_stream(), 0, ReadMode::kFollow)->read_record();
     std::this_thread::sleep_for(std::chrono::seconds(1));
   }

@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "base/next_definition.h"
+#include "runtime/strategy/clock_shift.h"
 
 namespace lomond {
 namespace {
@@ -49,7 +50,7 @@ void* mmap64(void* address, std::size_t size, int protection, int flags, int des
 
 int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*start)(void*),
                    void* argument) noexcept {
-  const int error = LOMOND_NEXT_DEFINITION(pthread_create)(thread, attributes, start, argument);
+  const int error = lomond::create_thread(thread, attributes, start, argument);
   if (error == EAGAIN) lomond::record_allocation_failure();
   return error;
 }

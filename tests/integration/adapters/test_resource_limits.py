@@ -123,7 +123,7 @@ def test_constructor_exception_on_one_path_diverges_despite_a_clock_offset(tmp_p
 
 
 def test_crash_in_lomond_during_a_callback_is_no_divergence(tmp_path, tape):
-    statements = {"correct": "ctypes.CDLL(None).timespec_get((ctypes.c_long * 2)(), 1)",
+    statements = {"correct": "ctypes.CDLL(None).dup3(2, 999, 0)",
                   "crashing": "ctypes.string_at(1)"}
     text = write_strategies(tmp_path, {name: f"""
         def on_trade(self, context, event):

@@ -11,27 +11,58 @@ DEPENDENT_SOURCES = {
     "date_and_logging": "import logging, random, time\nprint('started')\nSEED = int(time.time() // 86_400)",
     "date_and_data": "import time\nopen('/etc/passwd').read()\nSEED = int(time.time() // 86_400)",
     "date_and_openssl": "import hashlib, time\nSEED = int(time.time() // 86_400)",
+    "date_and_wait": ("import threading, time\nSEED = int(time.time() // 86_400)\ntime.sleep(0.01)\n"
+                      "threading.Event().wait(0.01)"),
+    "date_and_write": ("import logging, os, time\nos.makedirs('logs', exist_ok=True)\n"
+                       "logging.basicConfig(filename='logs/a.log')\n"
+                       "logging.error('started')\nopen(__file__ + '.out', 'w').close()\n"
+                       "SEED = int(time.time() // 86_400)"),
+    "date_and_thread": "import threading, time\nthreading.Thread().start()\nSEED = int(time.time() // 86_400)",
+    "date_of_a_thread": ("import concurrent.futures as futures, time\nwith futures.ThreadPoolExecutor() as pool:\n"
+                         "    SEED = int(pool.submit(time.time).result() // 86_400)"),
+    "date_and_numpy": ("import numpy, time\nnumpy.ones((300, 300)) @ numpy.ones((300, 300))\n"
+                       "SEED = int(time.time() // 86_400)"),
+    "date_of_the_kernel": "import ctypes\nSEED = ctypes.CDLL(None).syscall(201, 0) // 86_400",
     "second": "import time\nSEED = int(time.time())",
     "second_then_thread": "import threading, time\nSEED = int(time.time())\nthreading.Thread().start()",
     "thread_then_second": "import threading, time\nthreading.Thread().start()\nSEED = int(time.time())",
     "second_of_a_child": "import os, time\nif os.fork() == 0: os._exit(int(time.time()) % 256)\nSEED = os.wait()[1]",
 }
-# Each would fail with a clock that is behind.
+# Each would fail with a clock that is ahead.
 INDEPENDENT_SOURCES = {
-    "exception": "import os, time\nassert time.time() > os.stat(os.__file__).st_mtime and time.time() > {now}",
-    "crash": "import ctypes, time\nif time.time() < {now}: ctypes.string_at(1)",
-    "exit": "import os, time\nif time.time() < {now}: os._exit(1)",
+    "exception": "import time\nassert time.time() < {now} + 86_400",
+    "crash": "import ctypes, time\nif time.time() > {now} + 86_400: ctypes.string_at(1)",
+    "exit": "import os, time\nif time.time() > {now} + 86_400: os._exit(1)",
     "file_time_then_clock": "import os, time\nSEED = int(os.path.getmtime('{tape}') <= time.time())",
     "clock_then_file_time": "import os, time\nSEED = int(0 <= time.time() - os.path.getmtime('{tape}'))",
+    "file_age": "import os, time\nSEED = int(time.time() - os.path.getmtime('{tape}') < 86_400)",
+    "descriptor_time": "import os, time\nSEED = int(os.fstat(os.open('{tape}', 0)).st_mtime <= time.time())",
+    "module_time": "import os, time\nSEED = int(os.stat(__file__).st_mtime <= time.time())",
     "new_file": "import os, tempfile, time\nSEED = abs(time.time() - os.stat(tempfile.mkstemp(dir='{directory}')[1])"
                 ".st_mtime) // 86_400",
+}
+# Each is another reading of the system clock. The numbers are those of clock_gettime, gettimeofday and time.
+CLOCK_READINGS = {
+    "ftime": "LIBC.ftime(TIME) or TIME[0]",
+    "raw_clock_gettime": "LIBC.syscall(228, 0, TIME) or TIME[0]",
+    "raw_gettimeofday": "LIBC.syscall(96, TIME, 0) or TIME[0]",
+    "raw_time": "LIBC.syscall(201, TIME) and TIME[0]",
+    "vdso": "ctypes.CDLL('linux-vdso.so.1')['__vdso_clock_gettime'](0, TIME) or TIME[0]",
+    "adjtimex": "0 * LIBC.adjtimex(TIME) or TIME[9]",
+    "boot_time": "int(open('/proc/stat').read().split('btime')[1].split()[0]) + time.clock_gettime(7)",
+    "child_process": "int(os.popen('date +%s').read())",
+    "thread": "futures.ThreadPoolExecutor().submit(lambda: LIBC.syscall(228, 0, TIME) or TIME[0]).result()",
+    "child_of_a_thread": "futures.ThreadPoolExecutor().submit(lambda: int(os.popen('date +%s').read())).result()",
+    "private_file": "open('new', 'w').close() or os.stat('new').st_mtime",
+    "private_descriptor": "os.fstat(os.open('new', os.O_CREAT)).st_ctime",
+    "database": "sqlite3.connect('new.db').execute('select unixepoch()').fetchone()[0]",
 }
 
 
 def run_sources(directory, tape, sources, environment="", **options):
     write_files(directory, {f"{name}/subject.py": make_script(f"SEED = 0\n{source}", "SEED")
                             for name, source in sources.items()})
-    return run_spec(directory, tape, environment + make_entries(*sources), **options)
+    return run_spec(directory, tape, environment + make_entries(*sources), cwd=directory, **options)
 
 
 def test_wait_with_a_deadline_keeps_its_duration(tmp_path, small_tape):
@@ -54,3 +85,11 @@ def test_failure_under_the_shifted_clock_is_no_divergence(tmp_path, small_tape):
     sources = {name: source.format(now=now, directory=tmp_path, tape=small_tape)
                for name, source in INDEPENDENT_SOURCES.items()}
     assert read_verdicts(run_sources(tmp_path, small_tape, sources)) == dict.fromkeys(sources, IDENTICAL)
+
+
+def test_all_readings_of_the_clock_agree(tmp_path, small_tape):
+    sources = {name: "import concurrent.futures as futures, ctypes, os, sqlite3, time\n"
+                     "LIBC, TIME, START = ctypes.CDLL(None), (ctypes.c_long * 32)(), time.time()\n"
+                     f"SEED = int(abs(({reading}) - START) < 3600)" for name, reading in CLOCK_READINGS.items()}
+    run = run_sources(tmp_path, small_tape, sources)
+    assert read_signals(run) == dict.fromkeys(sources, 1) and read_verdicts(run) == dict.fromkeys(sources, IDENTICAL)
