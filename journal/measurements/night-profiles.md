@@ -82,3 +82,7 @@ Commit 0ea631b alternated with 5b9f063 at scale 0.1 with seed 7621 and the kills
 
 Workers use 16% more CPU time than before, which is **not explained**. The compact encoding and moves between cores are candidates. The [profile's counters](../decisions/profile.md#cost) explain under 1%, if their memory is warm.
 The verdicts take 4 s after the last `live` seal. [local-rounds](../decisions/local-rounds.md) has a full night.
+
+## The full night on 131 small machines
+
+**The question:** does the ratio of a twentieth hold for a whole day with its three kills, where start-up is amortized, the streams are twenty times as long and the machines' speeds drift?
