@@ -144,10 +144,16 @@ def test_others_get_verdicts_and_trailing_sessions_survive_kills(tmp_path, tape)
 
 
 def test_restarted_host_takes_undelivered_feed_from_the_engines(tmp_path, tape):
-    """The held strategy sends no order, so only its feed makes the engines reload."""
+    """The held strategy sends no order, so only its feed makes the engines reload. It is held from on_start, because
+    it would keep the main window, and with it the engines' window, if slower strategies left that first."""
     text = SETTINGS + OTHER_STRATEGIES + write_held_strategy(tmp_path, "passive")
-    with hold_run(tmp_path, tape, text, {"passive": [5]}) as run:
+    with hold_run(tmp_path, tape, text, {"passive": [0, 5]}) as run:
         run.wait_for_verdicts("market_maker", "twap")
+        run.release_strategy("passive", 0)
+        run.wait_for_hold("passive", 5)
+        # The counter must include the slices up to the hold.
+        hold_time = read_status(run.output_directory)["elapsed_seconds"]
+        wait_until(lambda: read_status(run.output_directory)["elapsed_seconds"] > hold_time + 2)
         reloaded_count = run.read_counter("chunks_reloaded")
         run.kill_nodes("host-0", "coordinator")
         run.release_strategy("passive", 5)
