@@ -1,7 +1,6 @@
 #include "portfolio/firm_analysis.h"
 
 #include <atomic>
-#include <future>
 
 #include "base/parallel.h"
 #include "feed/storage/journal_slice_source.h"
@@ -117,25 +116,27 @@ class FirmAnalysis {
       selection.symbols.push_back(std::bit_cast<Symbol>(bits));
     const std::shared_ptr<JournalStore> store = run_.lease_store();
     JournalSliceSource slices(*store, ReadMode::kCommitted, selection, true, thread_count_);
-    const auto build_slice = [&](SliceIndex index) {
-      slices.release_slices(index - (index > 0));
-      return &slices.get_slice(index);
-    };
-    std::size_t listing_count = 0;
-    for (std::future next_slice = std::async(std::launch::deferred, build_slice, 0); next_slice.valid();) {
-      const SliceView& slice = *next_slice.get();
-      if (!slice.info.is_last) next_slice = std::async(std::launch::async, build_slice, slice.info.index + 1);
-      for (const Listing& listing : slice.listings.subspan(std::exchange(listing_count, slice.listings.size()))) {
-        if (shared_symbols_.has_symbol(listing.symbol) &&
-            indices_.emplace(listing.symbol.get_bits(), instruments_.size()).second)
-          instruments_.emplace_back(listing);
-      }
-      apply_events_before(slice.info.is_last ? kNever : slice.info.end_time, &slice);
-      std::size_t size = 0;
-      for (const ByteSpan image : slice.partitions) size += image.size();
-      visit_instruments(size / kMinImageSizePerThread,
-                        [&](FirmInstrument& instrument, FirmTrades&) { instrument.finish_slice(slice); });
+    for (const SliceView* next_slice = &slices.get_slice(0); next_slice != nullptr;) {
+      const SliceView& slice = *std::exchange(next_slice, nullptr);
+      run_in_parallel(slice.info.is_last ? 1 : 2, 2, [&](std::size_t task_index) {
+        if (task_index == 0) return apply_slice(slice);
+        slices.release_slices(slice.info.index);
+        next_slice = &slices.get_slice(slice.info.index + 1);
+      });
     }
+  }
+
+  void apply_slice(const SliceView& slice) {
+    for (const Listing& listing : slice.listings.subspan(std::exchange(listing_count_, slice.listings.size()))) {
+      if (shared_symbols_.has_symbol(listing.symbol) &&
+          indices_.emplace(listing.symbol.get_bits(), instruments_.size()).second)
+        instruments_.emplace_back(listing);
+    }
+    apply_events_before(slice.info.is_last ? kNever : slice.info.end_time, &slice);
+    std::size_t size = 0;
+    for (const ByteSpan image : slice.partitions) size += image.size();
+    visit_instruments(size / kMinImageSizePerThread,
+                      [&](FirmInstrument& instrument, FirmTrades&) { instrument.finish_slice(slice); });
   }
 
   void apply_events_before(Timestamp end_time, const SliceView* slice) {
@@ -177,10 +178,12 @@ class FirmAnalysis {
     }
   }
 
+  const ThreadPoolScope thread_pool_;
   const RunReader& run_;
   std::size_t thread_count_;
   SessionMerger sessions_;
   FirmLedger ledger_;
+  std::size_t listing_count_ = 0;
   SharedSymbols shared_symbols_;
   std::vector<FirmInstrument> instruments_;                        // Those of them that are listed so far.
   boost::unordered_flat_map<std::uint64_t, std::size_t> indices_;  // By Symbol::get_bits.

@@ -73,6 +73,7 @@ class RunEvaluator::Queue {
 
   // Reading can fail while a replica is down or repairs its disk. Such a strategy is evaluated again after the run.
   void evaluate_waiting_strategies(const RunReader& run) {
+    const ThreadPoolScope thread_pool;
     while (const std::optional<Task> task = take_task()) {
       const auto& [index, delegate, generation] = *task;
       try {

@@ -30,6 +30,7 @@ class SliceWindow {
   // Returns when every consumer has ended, or the next slice cannot be built.
   void build_slices() {
     try {
+      const ThreadPoolScope thread_pool;
       while (wait_for_free_slot()) build_next_slice();
     } catch (...) {
       const std::scoped_lock lock(mutex_);
