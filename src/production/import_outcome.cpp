@@ -196,7 +196,7 @@ std::string format_import_table(const ImportOutcome& outcome) {
 }
 
 std::string format_import_page(std::string_view summary) {
-  return fill_page_template(kImportPage, summary, kImportScript);
+  return fill_page_template(kImportPage, format_data_element("run", std::string(summary)), kImportScript);
 }
 
 }  // namespace lomond

@@ -1,6 +1,5 @@
 #include "sweep/sweep_results.h"
 
-#include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -216,7 +215,7 @@ SweepOutcome write_sweep_results(const Path& directory, const RunSpec& spec, std
   for (std::size_t index = 0; index < runs.size(); ++index) totals.add_run(directory, runs[index], reports[index]);
   const std::string json = totals.format_json().dump(-1, ' ', false, Json::error_handler_t::replace);
   replace_file_durably(directory / "report.html",
-                       fill_page_template(kSweepPage, boost::replace_all_copy(json, "<", "\\u003c"), kSweepScript));
+                       fill_page_template(kSweepPage, format_data_element("run", json), kSweepScript));
   replace_file_durably(directory / "sweep.json", json + "\n");
   return {totals.get_result(), totals.format_table()};
 }

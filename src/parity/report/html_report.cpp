@@ -1,6 +1,5 @@
 #include "parity/report/html_report.h"
 
-#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -89,22 +88,18 @@ void write_overview_row(JsonWriter& json, const StrategyOutcome& strategy) {
   if (strategy.change) json.write_value("change", get_change_name(*strategy.change));
 }
 
-std::string format_start_tag(std::string_view id) {
-  return fmt::format(R"(<script type="application/json" id="{}">)", id);
-}
-
-std::string format_data_element(std::string_view id, const auto& write_members) {
-  std::string text = format_start_tag(id);
+std::string format_object_element(std::string_view id, const auto& write_members) {
+  std::string text;
   JsonWriter json(text);
   json.write_object({}, [&] { write_members(json); });
-  return text + "</script>\n";
+  return format_data_element(id, std::move(text));
 }
 
 // No result depends on the profile, so the report omits one that is missing or damaged.
 std::string format_profile_element(const Path& path) {
   const auto profile = nlohmann::json::parse(std::filesystem::exists(path) ? read_file(path) : "", nullptr, false);
   if (!profile.is_object()) return "";
-  return format_start_tag("profile") + boost::replace_all_copy(profile.dump(), "<", "\\u003c") + "</script>\n";
+  return format_data_element("profile", profile.dump());
 }
 
 std::string format_run_id(const RunArchive& archive) { return fmt::format("{:016x}", archive.get_record().run_id); }
@@ -113,7 +108,7 @@ std::string format_run_id(const RunArchive& archive) { return fmt::format("{:016
 
 std::string format_report_section(const StrategyVerdicts& strategy, std::string_view summary) {
   // A strategy name has no characters that HTML treats specially.
-  return format_data_element("strategy-" + strategy.outcome.name, [&](JsonWriter& json) {
+  return format_object_element("strategy-" + strategy.outcome.name, [&](JsonWriter& json) {
     json.write_json("summary", summary);
     json.write_value("starting_position", strategy.sessions[0].fills.starting_position);
     json.write_value("has_spec_error", strategy.has_spec_error);
@@ -142,7 +137,7 @@ std::string format_report_section(const StrategyVerdicts& strategy, std::string_
 }
 
 void write_html_report(const RunArchive& archive, const RunOutcome& outcome, std::span<const StrategyResult> results) {
-  std::string data = format_data_element("run", [&](JsonWriter& json) {
+  std::string data = format_object_element("run", [&](JsonWriter& json) {
     json.write_value("directory", archive.get_directory().string());
     json.write_value("run_id", format_run_id(archive));
     json.write_value("unusual_deviation", make_score_cell(kUnusualDeviation));
@@ -156,15 +151,14 @@ void write_html_report(const RunArchive& archive, const RunOutcome& outcome, std
                        [&](const StrategyOutcome& row) { write_overview_row(json, row); });
   });
   data += format_profile_element(archive.get_directory() / kProfileFile);
-  if (!outcome.firm.report_json.empty())
-    data += format_start_tag("portfolio") + outcome.firm.report_json + "</script>\n";
+  if (!outcome.firm.report_json.empty()) data += format_data_element("portfolio", outcome.firm.report_json);
   for (const StrategyResult& result : results) data += result.report_section;
   replace_file_durably(archive.get_directory() / "report.html", fill_report_template(data));
 }
 
 Path find_run_of_report(const Path& report_path) {
   const std::string page = read_file(report_path);
-  const std::string tag = format_start_tag("run");
+  const std::string tag = format_data_start_tag("run");
   const std::size_t start = std::min(page.size(), std::min(page.find(tag), page.size()) + tag.size());
   const auto run = nlohmann::json::parse(page.substr(start, page.find("</script>", start) - start), nullptr, false);
   const auto get_text = [&](const char* key) {
