@@ -16,9 +16,16 @@ constexpr Duration kReplayRetryDelay = 50 * kMillisecond;
 // No progress report follows heartbeats, which would otherwise fill the multicast socket's buffer.
 constexpr Duration kMaxFeedReadInterval = 500 * kMillisecond;
 
-// A parent's time to answer before the journal is read: while a consumer waits for the slice, and otherwise.
+// A publisher tells another this often that its request is waiting.
+constexpr Duration kParentNoticePeriod = 200 * kMillisecond;
+// The journal is read after a parent's silence of this length, if a consumer waits for the slice.
 constexpr Duration kParentDemandTimeout = 500 * kMillisecond;
+// A parent's time to answer, with or without notices.
 constexpr Duration kParentPrefetchTimeout = 3 * kSecond;
+// Manifests are far ahead of the slowest hosts, and the machines of a cluster start seconds apart.
+constexpr Duration kManifestParentSilenceTimeout = 2 * kSecond;
+// It exceeds the time between two slices of the slowest sequencer.
+constexpr Duration kManifestParentProgressTimeout = 10 * kSecond;
 
 // SoupBinTCP requires a packet each second.
 constexpr Duration kGlimpseHeartbeatPeriod = kSecond;

@@ -1,9 +1,8 @@
 // Connects a ChunkCache to its consumers, the other publishers and the journal, and passes on the manifests.
 #pragma once
 
-#include <deque>
-
 #include "feed/distribution/chunk_cache.h"
+#include "feed/distribution/manifest_cache.h"
 #include "io/network/channel.h"
 #include "journal/store.h"
 
@@ -19,8 +18,10 @@ class CacheServer final : CacheOutput {
  public:
   CacheServer(EventLoop& loop, FileDescriptor listening_socket, CacheServerConfig config);
 
-  // Each needs a thread and a store of its own.
-  void follow_manifests(JournalStore& store);
+  // Each needs a thread of its own.
+  void follow_manifests(const std::function<std::unique_ptr<JournalStore>()>& open_store) {
+    manifests_.serve_journal_reads(open_store);
+  }
   [[noreturn]] void serve_journal_reads(JournalStore& store);
 
  private:
@@ -30,8 +31,6 @@ class CacheServer final : CacheOutput {
 
   ChunkCache& modify_cache();
   void handle_frame(RequesterId requester_id, ByteSpan frame);
-  void add_manifest(Bytes record);
-  void answer_manifest_requests();
 
   EventLoop& loop_;
   const CacheServerConfig config_;
@@ -39,10 +38,7 @@ class CacheServer final : CacheOutput {
   Timer send_timer_;
   ChannelServer requesters_;
   std::map<PublisherIndex, ChannelClient> parents_;  // Connected on first use.
-  std::deque<Bytes> manifests_;                      // The latest records.
-  SliceIndex first_manifest_index_ = 0;
-  std::size_t manifests_size_ = 0;
-  std::map<RequesterId, ManifestRequest> manifest_requests_;
+  ManifestCache manifests_;
   EventLoop journal_loop_;
   JournalStore* journal_store_ = nullptr;  // Belongs to the thread of journal_loop_.
 };

@@ -58,6 +58,7 @@ void ChunkCache::handle_parent_reply(PublisherIndex parent, const ChunkReply& re
   unresponsive_parents_.erase(parent);
   if (!incomplete_slices_.contains(reply.slice_index)) return;
   CachedSlice& slice = slices_.at(reply.slice_index);
+  if (reply.is_pending) return slice.parent_notice_time.reset();
   if (reply.checksum == reply.compute_checksum() || is_bug_planted("cache_damaged_record")) {
     // The reply may precede an eviction of the slice. No later record would replace one with more than is needed.
     slice.needed.add_selection(reply.selection);
@@ -126,13 +127,14 @@ Timestamp ChunkCache::send_messages(Timestamp now) {
   start_prefetches();
   Timestamp deadline = kNever;
   for (const SliceIndex index : incomplete_slices_) {
-    deadline = std::min(deadline, request_records(index, slices_.at(index), now));
+    CachedSlice& slice = slices_.at(index);
+    deadline = std::min({deadline, request_records(index, slice, now), send_notices(index, slice, now)});
   }
   return deadline;
 }
 
 // The consumer with the fewest prefetched slices goes first. A slice is fetched for all consumers that have not passed
-// it, so that it takes one message; for those far behind, only while the cache has room to keep it.
+// it, so that it takes one message; for those far behind, only while half of the cache is free for the slices to lead.
 void ChunkCache::start_prefetches() {
   const auto get_prefetched_count = [this](const auto& entry) {
     const Consumer& consumer = entry.second;
@@ -146,7 +148,7 @@ void ChunkCache::start_prefetches() {
     if (incomplete_slices_.size() >= kMaxIncompleteSlices && !incomplete_slices_.contains(index)) return;
     ChunkSelection selection;
     for (const auto& [id, consumer] : consumers_) {
-      const bool can_keep = consumer.slice_index <= index && size_ < config_.max_size / 8 * 7;
+      const bool can_keep = consumer.slice_index <= index && size_ < config_.max_size / 2;
       if (can_keep || consumer.needs_soon(index)) selection.add_selection(consumer.selection);
     }
     if (selection.get_partitions().any()) require_selection(index, selection, committed_slices_[index]);
@@ -160,13 +162,14 @@ Timestamp ChunkCache::request_records(SliceIndex index, CachedSlice& slice, Time
   if (slice.parent && !unresponsive_parents_.contains(*slice.parent)) {
     if (!slice.parent_request) {
       slice.parent_request = slice.needed.restrict_to(missing_partitions);
-      slice.request_time = now;
+      slice.parent_notice_time = slice.request_time = now;
       send_parent_request(index, slice);
     }
+    const Timestamp notice_time = *(slice.parent_notice_time = slice.parent_notice_time.value_or(now));
     const bool is_consumer_waiting = std::ranges::any_of(
         slice.waiting_requests, [](const auto& entry) { return entry.second.kind != ChunkRequestKind::kForwarding; });
-    const Timestamp deadline =
-        slice.request_time + (is_consumer_waiting ? kParentDemandTimeout : kParentPrefetchTimeout);
+    const Timestamp deadline = std::min(slice.request_time + kParentPrefetchTimeout,
+                                        is_consumer_waiting ? notice_time + kParentDemandTimeout : kNever);
     if (now < deadline) return deadline;
     unresponsive_parents_.insert(*slice.parent);
   }
@@ -176,6 +179,20 @@ Timestamp ChunkCache::request_records(SliceIndex index, CachedSlice& slice, Time
     output_.read_journal(index, unread_partitions);
   }
   return kNever;
+}
+
+// Returns the time of the next notices, or kNever.
+Timestamp ChunkCache::send_notices(SliceIndex index, CachedSlice& slice, Timestamp now) {
+  const bool is_due = now >= slice.next_notice_time;
+  bool has_waiting_publisher = false;
+  for (const auto& [requester_id, request] : slice.waiting_requests) {
+    if (request.kind != ChunkRequestKind::kForwarding) continue;
+    has_waiting_publisher = true;
+    if (is_due) output_.send_reply(requester_id, {.slice_index = index, .is_pending = true});
+  }
+  if (!has_waiting_publisher) return slice.next_notice_time = kNever;
+  if (is_due || slice.next_notice_time == kNever) slice.next_notice_time = now + kParentNoticePeriod;
+  return slice.next_notice_time;
 }
 
 void ChunkCache::send_parent_request(SliceIndex index, const CachedSlice& slice) {

@@ -27,7 +27,7 @@ class CacheOutput {
 struct ChunkCacheConfig {
   PublisherIndex publisher_index = 0;
   PublisherCounts publisher_counts;
-  std::size_t max_size = 0;  // A member of a full group leads about 230 MB of a night's slices.
+  std::size_t max_size = 0;  // A member of a full group leads about 60 MB of a night's slices.
 };
 
 class ChunkCache {
@@ -63,7 +63,9 @@ class ChunkCache {
     ChunkSelection held;
     std::optional<ChunkSelection> parent_request;  // The one outstanding request, which was sent at request_time.
     Timestamp request_time = 0;
-    PartitionSet journal_partitions;  // Of the outstanding reads.
+    std::optional<Timestamp> parent_notice_time;  // Of the request or the last notice; absent until send_messages.
+    Timestamp next_notice_time = kNever;          // For the publishers in waiting_requests.
+    PartitionSet journal_partitions;              // Of the outstanding reads.
     std::map<PartitionId, Bytes> records;
     std::size_t size = 0;
     std::vector<std::pair<RequesterId, ChunkRequest>> waiting_requests;
@@ -85,6 +87,7 @@ class ChunkCache {
   void answer_requests(SliceIndex index, CachedSlice& slice);
   void start_prefetches();
   Timestamp request_records(SliceIndex index, CachedSlice& slice, Timestamp now);
+  Timestamp send_notices(SliceIndex index, CachedSlice& slice, Timestamp now);
   void send_parent_request(SliceIndex index, const CachedSlice& slice);
   void evict_slices();
 

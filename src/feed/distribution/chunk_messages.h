@@ -25,6 +25,7 @@ struct ChunkRequest {
 // It is answered once the manifest of first_slice is committed.
 struct ManifestRequest {
   SliceIndex first_slice = 0;
+  bool is_forwarding = false;  // From another publisher, which also gets a pending reply after kParentNoticePeriod.
 };
 
 using CacheRequest = std::variant<ChunkRequest, ManifestRequest>;
@@ -42,6 +43,7 @@ struct ChunkReply {
   // The remaining members are set only for another publisher, which decodes nothing.
   ChunkSelection selection;
   std::uint64_t checksum = 0;
+  bool is_pending = false;  // Only a notice that the request is waiting, at a publisher that is alive.
 
   std::uint64_t compute_checksum() const {
     std::uint64_t hash = hash_bytes(encode_value(slice_index, selection));
@@ -53,6 +55,15 @@ struct ChunkReply {
 // Consecutive manifests from the requested one; none if the publisher no longer holds it.
 struct ManifestReply {
   std::vector<ByteSpan> records;
+  // The remaining members are set only for another publisher.
+  bool is_pending = false;  // The manifest is not here yet.
+  std::uint64_t checksum = 0;
+
+  std::uint64_t compute_checksum() const {
+    std::uint64_t hash = is_pending ? 1 : 0;
+    for (const ByteSpan record : records) hash = hash_bytes(record, hash);
+    return hash;
+  }
 };
 
 }  // namespace lomond

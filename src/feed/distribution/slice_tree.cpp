@@ -2,9 +2,16 @@
 
 namespace lomond {
 
+std::optional<PublisherIndex> find_manifest_parent(PublisherCounts counts, PublisherIndex publisher) {
+  constexpr std::uint32_t kChildCount = 12;
+  if (publisher == 0) return std::nullopt;
+  // A publisher that was added during the run has no children.
+  return (publisher - 1) / kChildCount % counts.total_count;
+}
+
 SliceTree::SliceTree(PublisherCounts counts, SliceIndex slice_index)
     : publisher_count_(counts.total_count),
-      group_count_((publisher_count_ + kMaxGroupSize - 1) / kMaxGroupSize),
+      group_count_((publisher_count_ + counts.max_group_size - 1) / counts.max_group_size),
       first_leader_(
           counts.idle_count * kMaxPublishersPerLeader >= publisher_count_ ? publisher_count_ - counts.idle_count : 0),
       slice_index_(slice_index) {}

@@ -12,15 +12,19 @@ using PublisherIndex = std::uint32_t;
 struct PublisherCounts {
   std::uint32_t total_count = 1;
   std::uint32_t idle_count = 0;  // The last ones, whose machines have no session with dependent steps.
+  // Each group receives a whole copy of the feed, and its members hold that for the slowest host. The size bounds a
+  // publisher's connections and a leader's burst.
+  std::uint32_t max_group_size = 128;
 };
+
+// Returns the publisher from which `publisher` gets the manifests, or nullopt if it reads the journal.
+std::optional<PublisherIndex> find_manifest_parent(PublisherCounts counts, PublisherIndex publisher);
 
 // Publishers form fixed groups. The members of a group take turns as the leader, which gets the whole slice and sends
 // the others their instruments. The leaders form a binary tree, whose root, in group 0, reads the journal. Since the
 // roles rotate with the slice, a publisher's share of the sending does not depend on which instruments are busy.
 class SliceTree {
  public:
-  // A smaller group lets more machines receive whole slices. A larger one lengthens its leader's burst.
-  static constexpr std::uint32_t kMaxGroupSize = 32;
   // If at least one in this many publishers is idle, only those lead. Fewer could not cache the slices that they lead.
   static constexpr std::uint32_t kMaxPublishersPerLeader = 4;
 

@@ -20,7 +20,7 @@ void run_publisher_node(NodeContext& context) {
                     {{own_index, counts, is_idle ? budget.idle_publisher_cache : budget.publisher_cache},
                      directory.get_key(),
                      get_resolver});
-  start_thread([&] { cache.follow_manifests(*directory.open_journal()); });
+  start_thread([&] { cache.follow_manifests([&] { return directory.open_journal(); }); });
   start_thread([&] { cache.serve_journal_reads(*directory.open_journal()); });
   start_thread([&] {
     set_thread_class(ThreadClass::kBulk);

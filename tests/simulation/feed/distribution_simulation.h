@@ -80,6 +80,8 @@ class DistributionSimulation final : EventQueue {
 
  private:
   static constexpr char kRunTag[] = "RUN";
+  // Below the default, so that few machines form several groups.
+  static constexpr std::uint32_t kMaxGroupSize = 32;
   // Other requesters have the index of their publisher.
   static constexpr RequesterId kLiveRequester = 1000;
   static constexpr RequesterId kSimRequester = 1001;
@@ -115,10 +117,10 @@ class DistributionSimulation final : EventQueue {
     void start_publisher() {
       ++incarnation;
       const auto count = static_cast<std::uint32_t>(simulation.machines_.size());
-      cache.emplace(
-          ChunkCacheConfig{
-              index, {count, simulation.scenario_.idle_machine_count}, simulation.scenario_.max_cache_size},
-          *this);
+      cache.emplace(ChunkCacheConfig{index,
+                                     {count, simulation.scenario_.idle_machine_count, kMaxGroupSize},
+                                     simulation.scenario_.max_cache_size},
+                    *this);
       manifest_count = 0;
       is_sim_waiting = false;
       connect_host();
@@ -275,7 +277,9 @@ class DistributionSimulation final : EventQueue {
     }
 
     void forward_reply(Machine& child, const ChunkReply& reply, Bytes frame) {
-      ++simulation.branches_[reply.records.empty() ? "evicted at the parent" : "forwarded"];
+      ++simulation.branches_[reply.is_pending        ? "pending"
+                             : reply.records.empty() ? "evicted at the parent"
+                                                     : "forwarded"];
       for (const ChunkRecord& record : reply.records)
         simulation.outcome_.sent_sizes[reply.slice_index][index] += record.bytes.size();
       child.count_records(reply);

@@ -85,8 +85,8 @@ TEST(DistributionSimulationTest, DeliversTheExactFeedUnderRandomFaults) {
     ASSERT_NO_THROW(DistributionSimulation(get_journalled_slices(), scenario, branches).run_to_end())
         << "reproduce with LOMOND_FIRST_SEED=" << seed << " LOMOND_SEED_COUNT=1";
   }
-  for (const char* name : {"forwarded", "evicted at the parent", "damaged record", "replay", "cut link", "host restart",
-                           "stall", "publisher crash"}) {
+  for (const char* name : {"forwarded", "pending", "evicted at the parent", "damaged record", "replay", "cut link",
+                           "host restart", "stall", "publisher crash"}) {
     EXPECT_TRUE(branches[name] > 0 || seeds.size() < 40) << name;
   }
 }

@@ -14,11 +14,14 @@ struct RecordedOutput final : CacheOutput {
     parent_requests.emplace_back(parent, request);
   }
   void read_journal(SliceIndex /*slice_index*/, const PartitionSet& /*partitions*/) override { ++read_count; }
-  void send_reply(RequesterId /*requester_id*/, const ChunkReply& /*reply*/) override { ++reply_count; }
+  void send_reply(RequesterId /*requester_id*/, const ChunkReply& reply) override {
+    ++(reply.is_pending ? notice_count : reply_count);
+  }
 
   std::vector<std::pair<PublisherIndex, ChunkRequest>> parent_requests;
   int read_count = 0;
   int reply_count = 0;
+  int notice_count = 0;
 };
 
 // A parent that waits for a journal group can answer long after its child has read and evicted the slice.
@@ -54,6 +57,52 @@ TEST(ChunkCacheTest, AnswersARequestAfterALateReplyForAnotherInstrument) {
   cache.handle_parent_reply(parent, late_reply);
   cache.handle_journal_reply({0, {{partition, record}}});
   EXPECT_EQ(std::pair(output.read_count, output.reply_count), std::pair(2, 2));
+}
+
+// Returns when a child whose consumer waits reads the journal, if its parent gets no records and runs until stop_time.
+Timestamp measure_fallback_time(Timestamp stop_time) {
+  const PartitionSet partitions = PartitionSet().set(1);
+  const PublisherCounts counts{2};
+  const PublisherIndex parent_index = SliceTree(counts, 0).has_children(0) ? 0 : 1;
+  RecordedOutput parent_output;
+  RecordedOutput child_output;
+  ChunkCache parent({parent_index, counts, 1 << 20}, parent_output);
+  ChunkCache child({1 - parent_index, counts, 1 << 20}, child_output);
+  child.handle_request(0, {0, partitions, partitions});
+  child.send_messages(0);
+  parent.handle_request(0, child_output.parent_requests.at(0).second);
+  for (Timestamp now = 0;; now += 10 * kMillisecond) {
+    if (now <= stop_time) parent.send_messages(now);
+    if (std::exchange(parent_output.notice_count, 0) > 0) child.handle_parent_reply(parent_index, {.is_pending = true});
+    child.send_messages(now);
+    if (child_output.read_count > 0) return now;
+  }
+}
+
+TEST(ChunkCacheTest, WaitsLongerForAParentThatIsAlive) {
+  EXPECT_EQ(measure_fallback_time(0), kParentDemandTimeout);
+  EXPECT_EQ(measure_fallback_time(5 * kParentNoticePeriod), 5 * kParentNoticePeriod + kParentDemandTimeout);
+  EXPECT_EQ(measure_fallback_time(kNever), kParentPrefetchTimeout);
+}
+
+TEST(ChunkCacheTest, PeersOfAPublisherDoNotGrowWithTheCluster) {
+  for (const std::uint32_t count : {131U, 1'000U}) {
+    const PublisherCounts counts{count};
+    std::vector<std::set<PublisherIndex>> peers(count);
+    std::set<PublisherIndex> journal_readers;
+    const auto add_link = [&](PublisherIndex child, std::optional<PublisherIndex> parent) {
+      if (!parent) return void(journal_readers.insert(child));
+      peers[child].insert(*parent);
+      peers[*parent].insert(child);
+    };
+    for (PublisherIndex index = 0; index < count; ++index) {
+      add_link(index, find_manifest_parent(counts, index));
+      for (SliceIndex slice = 0; slice < 1'600; ++slice) add_link(index, SliceTree(counts, slice).find_parent(index));
+    }
+    EXPECT_LE(journal_readers.size(), counts.max_group_size) << count;
+    EXPECT_LE(std::ranges::max(peers, {}, &std::set<PublisherIndex>::size).size(), 3 * counts.max_group_size / 2)
+        << count;
+  }
 }
 
 }  // namespace
