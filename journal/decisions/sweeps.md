@@ -15,6 +15,18 @@ Later seeds take the feed from the first one's journal. They wait for that run's
 A fixed number is wrong for either a spec with one strategy on 32 cores or a full night there. The sweep adds a run when the profile of its newest one shows a quarter of the cores idle after start-up,
 so one rule serves a laptop and a cluster. That admits about one run a second, so runs below a second go in turn. The cap of 8 is for memory: each run takes a machine's whole budget as its own.
 
+## Dividing a cluster
+
+A twentieth of a night uses about 4,000 CPU seconds on 131 one-core machines, and about 430 on one machine, because each further machine receives the feed, builds books and flushes for itself. That is 30 of the run's 68 s
+on every core, so runs that each use the whole cluster can gain at most a factor of 2.2. The sweep therefore gives each run a part, through `--machines`.
+
+| Option | Assessment |
+|---|---|
+| A derived cluster file for each run | Not built. Edits of the real file would not reach the runs, a lost machine would have no spare, and each run would store the derived path |
+| **The other machines are the run's spares** | Chosen. It is one step before the planner, and serves two users of one cluster too |
+
+**The question for separate machines:** what share of the time in turn does `bench/sweep.py --scale 0.05` take on 131 of them? Namespaces share their cores, so they cannot show it.
+
 ## Not mixing inputs
 
 The first design skipped finished runs, which would have shown old results after an edit of a strategy. Each run's command is now repeated, and a refused run's summary is not read. Runs that have not

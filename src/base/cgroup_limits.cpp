@@ -1,5 +1,9 @@
 #include "base/cgroup_limits.h"
 
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdint>
 #include <fstream>
 
 namespace lomond {
@@ -63,6 +67,11 @@ std::optional<std::size_t> read_memory_limit(const std::filesystem::path& root) 
 
 std::optional<std::size_t> read_process_limit(const std::filesystem::path& root) {
   return read_lowest_limit(root, "pids", read_group_process_limit);
+}
+
+std::size_t read_memory_size() {
+  const std::size_t physical_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  return std::min(physical_size, read_memory_limit("/").value_or(SIZE_MAX));
 }
 
 }  // namespace lomond

@@ -12,4 +12,7 @@ std::optional<std::size_t> read_cpu_quota(const std::filesystem::path& root);
 std::optional<std::size_t> read_memory_limit(const std::filesystem::path& root);
 std::optional<std::size_t> read_process_limit(const std::filesystem::path& root);
 
+// Returns the physical memory in bytes, or the limit of this process's cgroup if that is lower.
+std::size_t read_memory_size();
+
 }  // namespace lomond

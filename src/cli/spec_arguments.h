@@ -29,6 +29,7 @@ inline std::vector<CommandOption> add_spec_options(std::vector<CommandOption> op
 
 inline std::vector<CommandOption> get_cluster_options() {
   return {{"--cluster", OptionKind::kOptional, "FILE", "Use these machines instead of a local cluster"},
+          {"--machines", OptionKind::kOptional, "N", "Run the strategies on the cluster's N least loaded machines"},
           {"--abandon-disk", OptionKind::kRepeated, "NAME",
            "Resume without the journal files of this machine, or of this replica of a local run"}};
 }
@@ -71,6 +72,8 @@ inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind
     return {};
   }
   const Path cluster_file = get_cluster_file(arguments);
+  const std::size_t machine_count = arguments.get_integer("--machines", 1).value_or(SIZE_MAX);
+  if (cluster_file.empty() && arguments.has_option("--machines")) throw InputError("--machines needs --cluster");
   RunSpec running_spec = spec;
   LaunchSearch search;
   // This also restores a missing output directory.
@@ -80,7 +83,7 @@ inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind
   // A new layout waits for late machines, and those may have the launch.
   if (!search.has_majority) {
     try {
-      new_layout = prepare_layout(new_spec, kind, cluster_file, directory);
+      new_layout = prepare_layout(new_spec, kind, cluster_file, directory, machine_count);
     } catch (const Error&) {
       // An attachment needs less than a new launch, for example no tape.
       search = find_running_layout(running_spec, kind, cluster_file, directory);
@@ -98,7 +101,7 @@ inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind
     spec = std::move(new_spec);
     return *new_layout;
   }
-  if (!search.layout || abandons_disk) return prepare_layout(spec, kind, cluster_file, directory);
+  if (!search.layout || abandons_disk) return prepare_layout(spec, kind, cluster_file, directory, machine_count);
   spec = std::move(running_spec);
   print_diagnostic("Attaching to the run, which has continued on the cluster.\n");
   return *search.layout;

@@ -1,5 +1,7 @@
 // `lomond sweep`.
+#include "base/cgroup_limits.h"
 #include "cli/exit_status.h"
+#include "cluster/placement/machine_selection.h"
 #include "spec/run_archive.h"
 #include "spec/run_lock.h"
 #include "sweep/sweep_results.h"
@@ -8,6 +10,18 @@ namespace lomond {
 namespace {
 
 constexpr std::uint64_t kMaxJobCount = 256;
+
+std::size_t choose_job_count(const Arguments& arguments, const RunSpec& spec) {
+  // Idle cores alone must not admit any number of runs, because each needs memory.
+  constexpr std::size_t kLocalJobCount = 8;
+  constexpr std::size_t kClusterJobCount = 16;
+  // For a launcher and a sequencer.
+  constexpr std::size_t kMemoryPerClusterJob = std::size_t{1} << 30;
+  // The load of other runs would become part of the delays that a wall-clock run records.
+  if (spec.clock == ClockMode::kWall) return 1;
+  if (!arguments.has_option("--cluster")) return kLocalJobCount;
+  return std::clamp<std::size_t>(read_memory_size() / kMemoryPerClusterJob, 1, kClusterJobCount);
+}
 
 // A run refuses another spec only in its own directory, so this keeps one from reaching the runs that have not started.
 FileDescriptor claim_sweep_directory(const Path& directory, const RunSpec& spec) {
@@ -35,14 +49,17 @@ ExitStatus run_sweep_command(const Arguments& arguments) {
   const RunSpec spec = load_run_spec(
       arguments.get_text("SPEC"),
       {.tape = tapes.front(), .strategies = arguments.values.at("--strategy"), .is_local_tape_required = false});
-  const std::vector<PlannedRun> runs =
+  std::vector<PlannedRun> runs =
       plan_sweep(spec, tapes, arguments.get_integer("--seeds", 1, kMaxSweepRunCount).value_or(1));
 
   SweepOptions options{std::filesystem::absolute(arguments.get_text("--output")),
                        {"run", arguments.get_text("SPEC")},
-                       arguments.get_integer("--jobs", 1, kMaxJobCount)};
-  // The load of other runs would become part of the delays that a wall-clock run records.
-  if (spec.clock == ClockMode::kWall) options.job_count = options.job_count.value_or(1);
+                       arguments.get_integer("--jobs", 1, kMaxJobCount).value_or(choose_job_count(arguments, spec)),
+                       !arguments.has_option("--jobs")};
+  if (arguments.has_option("--cluster")) {
+    options.machine_count = count_host_machines(load_cluster_file(arguments.get_text("--cluster")).machines);
+    divide_cluster(runs, options.machine_count, spec.strategies.size(), options.job_count);
+  }
   for (const char* name : {"--strategy", "--cluster"}) {
     for (const std::string& value : arguments.values.at(name))
       options.run_arguments.insert(options.run_arguments.end(), {name, value});
@@ -67,7 +84,7 @@ const CommandRegistration kSweep({
                 {"--strategy", OptionKind::kRepeated, "NAME",
                  "Run only this strategy, expansion or glob; may be repeated"},
                 {"--cluster", OptionKind::kOptional, "FILE", "Use these machines instead of a local cluster"},
-                {"--jobs", OptionKind::kOptional, "N", "Runs at a time. By default, up to 8 while cores are idle"}},
+                {"--jobs", OptionKind::kOptional, "N", "Runs at a time. By default, more while cores are idle"}},
     .run = run_sweep_command,
 });
 

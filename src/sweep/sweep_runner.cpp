@@ -13,8 +13,6 @@
 namespace lomond {
 namespace {
 
-// Each run may use a machine's whole memory budget, so idle cores alone must not admit any number of them.
-constexpr std::size_t kMaxAutomaticJobCount = 8;
 constexpr double kMinIdleShare = 0.25;
 constexpr Duration kAdmissionInterval = 250 * kMillisecond;
 constexpr Duration kProgressInterval = 10 * kSecond;
@@ -29,18 +27,22 @@ std::string read_error_message(const Path& log_path) {
   return start == std::string::npos ? "" : std::string(trim_whitespace(log.substr(start + kPrefix.size())));
 }
 
-// Returns false until the run has started up and measured its machines since.
-bool has_idle_cores(const Path& directory) {
+struct RunLoad {
+  bool has_started = false;  // Its machines report its nodes to other runs.
+  bool has_idle_cores = false;
+};
+
+RunLoad read_run_load(const Path& directory) {
   try {
     const RunProfile profile = read_run_profile(directory);
-    if (read_run_status(directory).state != "running" || profile.phases.empty() || profile.timeline.size() < 2)
-      return false;
+    if (read_run_status(directory).state != "running" || profile.phases.empty()) return {};
     const double startup_seconds = profile.phases.front().p90_seconds;
+    if (startup_seconds < 0) return {};
+    if (profile.timeline.size() < 2 || profile.timeline.end()[-2].seconds < startup_seconds) return {true};
     const UsageShares& usage = profile.timeline.back().usage;
-    return startup_seconds >= 0 && profile.timeline.end()[-2].seconds >= startup_seconds &&
-           usage.waiting + usage.disk >= kMinIdleShare;
+    return {true, usage.waiting + usage.disk >= kMinIdleShare};
   } catch (const InputError&) {
-    return false;
+    return {};
   }
 }
 
@@ -65,12 +67,21 @@ class SweepRunner {
   Path get_directory(std::size_t index) const { return options_.directory / runs_[index].get_directory(); }
   Path get_log_path(std::size_t index) const { return get_directory(index).concat(".log"); }
 
-  bool can_add_run() const {
-    if (options_.job_count) return children_.size() < *options_.job_count;
-    if (children_.empty()) return true;
+  bool has_unused_machines(const PlannedRun& run) const {
+    std::size_t used_count = run.machine_count.value_or(options_.machine_count);
+    for (const auto& [index, child] : children_)
+      used_count += runs_[index].machine_count.value_or(options_.machine_count);
+    return used_count <= options_.machine_count;
+  }
+
+  bool can_add_run(const PlannedRun& run) const {
+    if (children_.size() >= options_.job_count) return false;
+    if (children_.empty() || !(options_.needs_idle_cores || run.machine_count)) return true;
     const auto newest =
         std::ranges::max_element(children_, {}, [](const auto& entry) { return entry.second.start_time; });
-    return children_.size() < kMaxAutomaticJobCount && has_idle_cores(get_directory(newest->first));
+    const RunLoad load = read_run_load(get_directory(newest->first));
+    // Runs that start together would choose the same machines.
+    return load.has_started && (!options_.needs_idle_cores || has_unused_machines(run) || load.has_idle_cores);
   }
 
   void start_runs() {
@@ -79,7 +90,7 @@ class SweepRunner {
       return !feed_index || reports_[*feed_index].end != RunEnd::kNotStarted;
     };
     for (auto next = waiting_runs_.begin();
-         (next = std::ranges::find_if(waiting_runs_, has_feed)) != waiting_runs_.end() && can_add_run();) {
+         (next = std::ranges::find_if(waiting_runs_, has_feed)) != waiting_runs_.end() && can_add_run(runs_[*next]);) {
       start_run(waiting_runs_.extract(next).value());
     }
   }
@@ -90,6 +101,7 @@ class SweepRunner {
     arguments.insert(arguments.end(), {"--output", get_directory(index), "--seed", std::to_string(run.seed)});
     arguments.insert(arguments.end(), {run.feed_run_index ? "--feed-from" : "--tape",
                                        run.feed_run_index ? get_directory(*run.feed_run_index) : run.tape});
+    if (run.machine_count) arguments.insert(arguments.end(), {"--machines", std::to_string(*run.machine_count)});
     std::filesystem::create_directories(get_directory(index).parent_path());
     const FileDescriptor log = open_file(get_log_path(index), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
     children_[index].process.emplace(

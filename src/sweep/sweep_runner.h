@@ -19,7 +19,9 @@ struct RunReport {
 struct SweepOptions {
   Path directory;
   std::vector<std::string> run_arguments;  // Of `lomond run`, without the tape, the seed and the output directory.
-  std::optional<std::size_t> job_count;    // Without one, runs are added while the machines have idle cores.
+  std::size_t job_count = 1;
+  bool needs_idle_cores = true;  // Whether a further run waits for them, unless machines are unused.
+  std::size_t machine_count = 1;
 };
 
 // Returns a report for each run. SIGINT and SIGTERM stop the runs in an orderly way. Call it before starting threads.

@@ -7,6 +7,7 @@
 #include "cluster/launcher/preflight/remote_tape.h"
 #include "cluster/placement/layout_planner.h"
 #include "cluster/placement/local_limits.h"
+#include "cluster/placement/machine_selection.h"
 #include "runtime/stream/session_reader.h"
 #include "telemetry/run_status.h"
 
@@ -30,7 +31,8 @@ ClusterLayout prepare_local_layout(RunSpec& spec, RunKind kind) {
   return layout;
 }
 
-ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory) {
+ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory,
+                                    std::size_t machine_count) {
   ClusterFile cluster = load_cluster_file(cluster_file);
   const StoredPlacement stored =
       read_placement(run_directory, cluster.machines, std::size_t{spec.cluster.journal_groups} * kGroupSize)
@@ -44,6 +46,7 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
   }
   fetch_core_counts(cluster, {spec.cluster.failure_timeout}, !stored.machines.empty());
   resolve_shared_addresses(cluster.machines);
+  select_host_machines(cluster.machines, machine_count, stored.machines);
   if (!stored.machines.empty() && std::filesystem::exists(run_directory / kRunRecordFile))
     check_cluster_has_run(RunArchive(run_directory), cluster_file, cluster, spec.cluster.failure_timeout);
   TapeProfile profile;
@@ -75,15 +78,17 @@ void read_previous_step_counts(const Path& previous_directory, std::span<Strateg
   }
 }
 
-ClusterLayout prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory) {
+ClusterLayout prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory,
+                             std::size_t machine_count) {
   if (std::filesystem::exists(run_directory / kRunRecordFile)) {
     const ClusterShape stored = RunArchive(run_directory).get_spec().cluster;
     spec.cluster.journal_groups = stored.journal_groups;
     spec.cluster.journal_assignments = stored.journal_assignments;
     spec.cluster.home_groups = stored.home_groups;
   }
-  ClusterLayout layout = cluster_file.empty() ? prepare_local_layout(spec, kind)
-                                              : prepare_remote_layout(spec, kind, cluster_file, run_directory);
+  ClusterLayout layout = cluster_file.empty()
+                             ? prepare_local_layout(spec, kind)
+                             : prepare_remote_layout(spec, kind, cluster_file, run_directory, machine_count);
   const FaultSchedule schedule(spec.faults, layout.topology);
   return layout;
 }

@@ -30,7 +30,9 @@ void read_previous_step_counts(const Path& previous_directory, std::span<Strateg
 
 // Reads the inputs of plan_layout from the machines, the tape and run_directory, which need not exist. An empty
 // cluster_file selects this machine. Throws InputError if the fault schedule or the cluster file does not suit the run.
-ClusterLayout prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory);
+// select_host_machines describes machine_count.
+ClusterLayout prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory,
+                             std::size_t machine_count);
 
 // Returns `spec` without the strategies that are outside `batch`.
 RunSpec select_batch(RunSpec spec, StrategyBatch batch);

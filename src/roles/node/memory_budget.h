@@ -3,7 +3,6 @@
 #pragma once
 
 #include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -34,12 +33,10 @@ inline MemoryBudget divide_memory(std::size_t memory_size, std::size_t max_file_
           .idle_publisher_cache = std::min(share / 8 * 21, 2 * kGibibyte)};
 }
 
-// Divides the physical memory, or the limit of this process's cgroup if that is lower.
 inline MemoryBudget read_memory_budget() {
   rlimit file_size{};
   check_system_call(getrlimit(RLIMIT_FSIZE, &file_size), "getrlimit");
-  const std::size_t physical_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  return divide_memory(std::min(physical_size, read_memory_limit("/").value_or(SIZE_MAX)), file_size.rlim_cur);
+  return divide_memory(read_memory_size(), file_size.rlim_cur);
 }
 
 inline const MemoryBudget& get_memory_budget() {

@@ -5,8 +5,8 @@ import shutil
 import signal
 
 import pytest
-from harness import (NOISY_ENVIRONMENT, export_stream, finish_program, generate_tape, read_summary, run_program,
-                     run_spec, start_program, wait_until)
+from harness import (NOISY_ENVIRONMENT, digest_exports, export_stream, finish_program, generate_tape, read_status,
+                     read_summary, run_program, run_spec, start_program, wait_until, write_spec)
 from held_run import HeldRun
 from python_strategies import write_strategies
 from report_page import evaluate_script
@@ -21,6 +21,22 @@ environment.live.feed_delay = ["20us", "5ms"]
 CHECKER = """
     def on_trade(self, context, event):
         context.check_invariant(context.get_symbol(event.instrument_id) != "S0003", "known symbol")
+"""
+HELD_AT_START = """
+    def on_start(self, context):
+        import os, time
+        while os.path.exists({!r}):
+            time.sleep(0.05)
+"""
+MACHINES = """feed = "unicast"
+[[machine]]
+name = "machine[1-8]"
+address = "192.0.2.[1-8]"
+roles = ["journal", "engine", "gateway", "host"]
+[[machine]]
+name = "machine9"
+address = "192.0.2.9"
+roles = ["sequencer", "coordinator"]
 """
 
 
@@ -144,3 +160,32 @@ def test_sweep_names_a_breach_of_the_limits_of_the_firm(tmp_path, tapes):
     output = run_program(*command, "--tapes", tapes[0], "--seeds", 2, expected_status=1).stdout.decode()
     assert "with seed 0: The firm exceeded max_peak_position = 1" in output and "for 1 more runs" in output
     assert all("max_peak_position" in run["message"] for run in read_sweep(tmp_path)[0])
+
+
+def list_host_machines(run):
+    return {node["machine"] for node in read_status(run)["nodes"] if node["role"] in ("host", "journal")}
+
+
+def test_runs_divide_a_cluster_and_equal_local_runs(tmp_path, network, tapes):
+    network.start_machines(9, MACHINES)
+    text = NOISY_ENVIRONMENT + QUOTERS.replace('["20us", "5ms"]', json.dumps([f"{delay}us" for delay in range(1, 9)]))
+    text += write_strategies(tmp_path, {"held": HELD_AT_START.format(str(tmp_path / "hold"))})
+    (tmp_path / "hold").touch()
+    runs = [tmp_path / "sweep/runs" / name / "seed-0" for name in ("monday.itch", "_b_tuesday.itch")]
+    with start_program(*write_sweep_spec(tmp_path, text), "--tapes", *tapes, "--cluster",
+                       network.cluster_file) as sweep:
+        try:
+            wait_until(lambda: all((run / "status.bin").exists() and "startup_ms" in read_status(run)["counters"]
+                                   for run in runs))
+            first_machines, second_machines = map(list_host_machines, runs)
+        finally:
+            (tmp_path / "hold").unlink()
+        finish_program(sweep)
+    assert (len(first_machines), len(second_machines), first_machines & second_machines) == (4, 4, set())
+    assert digest_exports(runs[1]) == digest_exports(run_spec(tmp_path, tapes[1], text))
+
+
+def test_machine_count_needs_a_cluster(tmp_path, tapes):
+    spec, run = write_spec(tmp_path, tapes[0], QUOTERS)
+    assert "--machines needs --cluster" in run_program("run", spec, "--output", run, "--machines", 4,
+                                                       expected_status=2).stderr
