@@ -9,8 +9,9 @@
 namespace lomond {
 namespace {
 
-// Version 1 has the other two kinds of compression.
-constexpr std::uint8_t kSectionedRecordVersion = 2;
+// Version 1 has the other two kinds of compression, and version 2 has InstrumentEncoding::kByteAligned.
+constexpr std::uint8_t kAlignedRecordVersion = 2;
+constexpr std::uint8_t kSectionedRecordVersion = 3;
 // A smaller merge order gains less than a zstd frame and its tables cost.
 constexpr std::size_t kMinCompressedSize = 96;
 
@@ -37,7 +38,10 @@ std::uint64_t hash_locates(const std::vector<Locate>& locates, std::uint64_t chu
   return hash_bytes(encode_value(locates), chunk_hash);
 }
 
-bool has_sections(ByteSpan record) { return decode_value<std::uint8_t>(record) == kSectionedRecordVersion; }
+bool has_sections(ByteSpan record) {
+  const auto version = decode_value<std::uint8_t>(record);
+  return version == kSectionedRecordVersion || version == kAlignedRecordVersion;
+}
 
 SectionedRecord parse_sectioned_record(ByteSpan bytes) {
   auto record = Decoder(bytes).read_last<SectionedRecord>();
@@ -83,11 +87,13 @@ Bytes decode_sections(const SectionedRecord& record) {
   for (const auto& section : record.sections) size += section ? section->info.byte_count : 0;
   Bytes messages(size);
   std::span<std::uint8_t> output = messages;
+  const InstrumentEncoding encoding =
+      record.version == kAlignedRecordVersion ? InstrumentEncoding::kByteAligned : InstrumentEncoding::kBitPacked;
   for (std::size_t index = 0; index < record.locates.size(); ++index) {
     const std::optional<StoredSection>& section = record.sections[index];
     if (!section) continue;
     const SectionInfo& info = section->info;
-    if (decode_instrument_messages(section->messages, record.locates[index], output.first(info.byte_count)) !=
+    if (decode_instrument_messages(section->messages, record.locates[index], output.first(info.byte_count), encoding) !=
         info.message_count) {
       throw Error("stock locate {} of a stored chunk does not have {} messages", record.locates[index],
                   info.message_count);

@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
+#include "feed/storage/bit_stream.h"
 #include "feed/storage/instrument_codec.h"
 #include "protocol/itch.h"
+#include "tests/unit/feed/test_tape.h"
 
 namespace lomond {
 namespace {
@@ -51,6 +53,37 @@ TEST(ChunkCodecTest, RestoresArbitraryMessagesAndRejectsTruncation) {
       EXPECT_THROW(decode_chunk(record), Error);
     }
   }
+}
+
+TEST(ChunkCodecTest, RestoresNumbersOfEveryWidth) {
+  std::vector<std::uint64_t> values;
+  for (int width = 0; width < 64; ++width) {
+    for (int offset = -34; offset <= 1; ++offset) values.push_back((std::uint64_t{1} << width) + offset);
+  }
+  Bytes buffer(values.size() * 64);
+  BitWriter writer(buffer.data());
+  for (const std::uint64_t value : values) {
+    writer.write_sized(value);
+    for (const int order : {0, 1, 5}) writer.write_golomb(value, order);
+  }
+  BitReader reader(buffer.data());
+  for (const std::uint64_t value : values) {
+    reader.load_word();
+    ASSERT_EQ(reader.read_sized(), value);
+    for (const int order : {0, 1, 5}) {
+      reader.load_word();
+      ASSERT_EQ(reader.read_golomb(order), value) << order;
+    }
+  }
+  EXPECT_EQ(reader.finish_byte(), writer.finish_byte());
+}
+
+TEST(ChunkCodecTest, PacksAnInstrumentIntoSixBytesPerMessage) {
+  constexpr std::size_t kMessageCount = 50'000;
+  const Bytes chunk = generate_test_tape(kMessageCount, 1);
+  const Bytes record = encode_chunk(chunk);
+  EXPECT_LT(record.size(), 6 * kMessageCount);
+  EXPECT_TRUE(decode_chunk(record) == chunk);
 }
 
 TEST(ChunkCodecTest, RejectsMessagesOfAnotherSize) {
