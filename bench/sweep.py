@@ -12,7 +12,7 @@ from pathlib import Path
 
 from night import find_wrong_verdicts
 from night_inputs import PROGRAM, generate_tape, write_spec
-from night_spec import ENVIRONMENT, FULL_MESSAGE_COUNT, draw_strategies
+from night_spec import FULL_MESSAGE_COUNT, draw_strategies
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -40,7 +40,7 @@ def compare_times(arguments: argparse.Namespace, directory: Path) -> int:
     tapes = [generate_tape(directory / f"day{index}.itch", round(FULL_MESSAGE_COUNT * arguments.scale),
                            arguments.seed + index) for index in range(arguments.days)]
     strategies = draw_strategies(arguments.seed, arguments.scale, arguments.strategies, False)
-    spec = write_spec(tapes[0], arguments.seed, ["cluster.engines = 40", ENVIRONMENT], strategies)
+    spec = write_spec(tapes[0], arguments.seed, ["cluster.engines = 40"], strategies)
     sweep_seconds = time_command(arguments, "sweep", spec, "--output", directory / "sweep", "--tapes", *tapes,
                                  f"--seeds={arguments.seeds}")
     runs = json.loads((directory / "sweep/sweep.json").read_text())["runs"]

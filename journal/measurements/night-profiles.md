@@ -86,3 +86,24 @@ The verdicts take 4 s after the last `live` seal. [local-rounds](../decisions/lo
 ## The full night on 131 small machines
 
 **The question:** does the ratio of a twentieth hold for a whole day with its three kills, where start-up is amortized, the streams are twenty times as long and the machines' speeds drift?
+
+One run of 704fc3c with seed 8101, a compressed tape and the three kills had correct verdicts. The probe took 1.52 ms for the median writer, and 1.09 and 2.11 ms for the best and worst tenth.
+
+| | |
+|---|---|
+| Command to last verdict; limit | **1,096 s**; 783 s for 516,367 commits at the probe's median, so 1.40 times |
+| Start-up; tape | 3.3 s; 99 s |
+| Half, 90% and the last machine | `sim` 479, 911 and 1,037 s. `live` 561, 927 and 1,091 s. Verdicts 745, 958 and 1,095 s |
+| Cores until 90% | Computing 48%, sending 2.5%, disk 2.5%, waiting 38%, stolen 8.6%. In the first 250 s, computing was 63% and stolen 11% |
+| The last session's hops, p50 and p99 in us | Round 49 and 1,086. Quorum 1,403 and 7,924. Wake-up 42 and 1,035 |
+| Its compute, commit, gateway, feed and fault, s | 124, 938, 16, 2, 11 |
+| Why the last were last | They had the most commits. Ten sessions had 445,000 to 516,000, and waited for them for 880 to 963 s |
+| Machines excluded; sessions restarted; handed over | 17; 107; 782 |
+| CPU seconds | 36,400: replicas 10,550, hosts 12,300, workers 7,400, gateways and engines 3,650, publishers 2,270 |
+| Network | 468 GB in 196 M packets |
+
+The ratio held, but the twentieth had hidden three things:
+
+- **Light sessions race ahead and saturate the machines.** After 250 s, 38% of all commits were done, but only a sixth of the busiest session's, whose commits then took 2.7 ms. They took about 1.4 once the others had ended.
+- **A handover costs more as the day grows,** because its successor reads the feed from the start. Bytes and CPU time exceed those of 5b9f063, although they were lower at a twentieth.
+- **Progress stood still for up to 140 s,** because some successor always reported from 0. The status also named a broken link for 11 minutes, while that link carried traffic.
