@@ -125,6 +125,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 |---|---|---|---|
 | [verdicts](decisions/verdicts.md) | How is the first difference found? | By digests at marks | 36 core-seconds against 4,800, estimated |
 | [reconciliation](decisions/reconciliation.md) | What proves `environment`? | Replay and audit as followers | |
+| [thread-pool](decisions/thread-pool.md) | Do parallel loops keep their threads? | Within a scope | The portfolio takes 2.3 s instead of 4.5 |
 | [wrong-verdicts](decisions/wrong-verdicts.md) | What may a verdict rely on? | Only the scanned records | Before: 32 of 84 wrong on a running run |
 | [actionable-verdicts](decisions/actionable-verdicts.md) | Which event does a verdict show? | The racing fill, with a command that stops there | |
 | [ranking](decisions/ranking.md) | How is `environment` ranked? | By ratios of `live` to `sim` | Blind: 11 of 15 defects in the first 10 of 300 |

@@ -27,7 +27,7 @@ Single runs of the reference night at scale 0.01 (8 M messages, 300 strategies),
 | `lomond portfolio` on its journal, 8 cores | 1.07 and 1.11 s | 3.6 and 3.8 |
 | The same with the full night's slices of 524,288 messages: 1 core; 8 cores | 1.71 s; 0.65 s | 1.7; 2.3 |
 
-That is about 2% of this night, and it runs beside the last verdicts. It extrapolates to 170 CPU seconds for a full night, or 15 to 30 s if 6 to 10 cores are kept busy. **The full night was not measured.** The profile is flat; building the books is the largest part.
+That is about 2% of this night, and it runs beside the last verdicts. It extrapolates to 170 CPU seconds for a full night, or 15 to 30 s if 6 to 10 cores are kept busy. The profile is flat; building the books is the largest part.
 
 **Rejected: following the run.** The commit "Compute the portfolio of a long run while it runs" polled the journal's files every 3 s, and left 0.08 s after the last verdict. But reading a running journal
 through its files scans every replica's log, which holds all paths' commits. The launcher's other threads then took 21 CPU seconds in 36 s, six times the analysis itself. On a cluster that scan would run on the
@@ -38,6 +38,7 @@ journal machines, whose CPU time sets the pace. The next commit removed it.
 **Chosen: following through the replicas' own protocol,** as replays do. When the nodes have stopped, each stream continues at the same record in the stored run. A quiet session has no report that
 advances it, so its venue checkpoints do, less the longest delay of 60 s. The analysis starts again after the run if it fails, or if a group was rebuilt, because a recomputed stream may have other records.
 Runs in batches and on the wall clock are analyzed afterwards. With 60 strategies at scale 0.02, the command ended 0.2 s after the last verdict, where the analysis alone takes 0.76 s; one run on a loaded machine.
+The [full night on 131 small machines](../measurements/night-profiles.md) ended 1.3 s after its last verdict, which is 0.1%.
 
 ## Not built
 

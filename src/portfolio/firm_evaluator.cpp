@@ -1,6 +1,7 @@
 #include "portfolio/firm_evaluator.h"
 
 #include "base/parallel.h"
+#include "io/scheduling.h"
 #include "portfolio/firm_analysis.h"
 #include "portfolio/portfolio_output.h"
 
@@ -43,6 +44,7 @@ void FirmEvaluator::follow_replicas(const SecretKey& key, std::vector<Endpoint> 
   RunArchive running_run = archive_;
   running_run.set_store_opener([this] { return follower_->open_store(); });
   portfolio_ = std::async(std::launch::async, [running_run] {
+    set_thread_class(ThreadClass::kBulk);
     return analyze_running_portfolio(RunReader(running_run), "live", running_run.get_spec().firm_limits,
                                      std::min(get_core_count(), kMaxFollowingThreadCount));
   });
