@@ -38,6 +38,7 @@ bool NodeLedger::handle_event(const MachineEvent& event, Timestamp tape_time) {
                           notes_.emplace_back(Annotation{tape_time, entry.name + " failed: it was paused"});
                         },
                         [&](const NodeExited& exited) {
+                          entry.progress.waits.clear();
                           if (!exited.is_final) {
                             health.state = health.has_failed() ? NodeState::kRetrying : NodeState::kStarting;
                             return;

@@ -112,7 +112,16 @@ ChannelClient::ChannelClient(EventLoop& loop, EndpointResolver resolve_endpoint,
 
 // All clients use the same times, so that their loop wakes once.
 void ChannelClient::schedule_relocation_check() {
+  check_time_ = get_monotonic_time();
   relocation_check_.schedule_once(kRelocationCheckInterval - get_monotonic_time() % kRelocationCheckInterval);
+}
+
+// While its owner does not run the loop, no attempt follows, so the failure says nothing about the peer.
+void ChannelClient::begin_failure_wait() {
+  const auto resolve_peer = [this, endpoint = endpoint_] {
+    return get_monotonic_time() - check_time_ < 4 * kRelocationCheckInterval ? endpoint : Endpoint{};
+  };
+  failure_monitor_.emplace(WaitKind::kConnection, "", resolve_peer).begin_wait();
 }
 
 void ChannelClient::connect() {
@@ -124,8 +133,7 @@ void ChannelClient::connect() {
   FileDescriptor socket = is_local ? std::exchange(local_socket_, {}) : connect_tcp(endpoint_);
   channel_ = std::make_unique<Channel>(loop_, std::move(socket), key_, false, on_frame_, [this](const auto&) {
     channel_.reset();
-    if (!is_connected_ && !failure_monitor_)
-      failure_monitor_.emplace(WaitKind::kConnection, "", [endpoint = endpoint_] { return endpoint; }).begin_wait();
+    if (!is_connected_ && !failure_monitor_) begin_failure_wait();
     backoff_ = std::min(2 * backoff_ + 5 * kMillisecond, kMaxReconnectBackoff);
     reconnect_timer_.schedule_once(backoff_);
     if (std::exchange(is_connected_, false) && on_disconnect_) on_disconnect_();

@@ -89,6 +89,7 @@ class ChannelClient {
  private:
   void connect();
   void schedule_relocation_check();
+  void begin_failure_wait();
 
   EventLoop& loop_;
   EndpointResolver resolve_endpoint_;
@@ -100,6 +101,7 @@ class ChannelClient {
   std::unique_ptr<Channel> channel_;
   Timer reconnect_timer_;
   Timer relocation_check_;
+  std::atomic<Timestamp> check_time_ = 0;       // Of the last one.
   std::optional<WaitMonitor> failure_monitor_;  // While attempts to connect fail.
   Duration backoff_ = 0;
   bool is_connected_ = false;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "io/network/channel.h"
+
 namespace lomond {
 namespace {
 
@@ -22,6 +24,21 @@ TEST(WaitMonitorTest, ReportsOnlyAWaitWithoutProgress) {
   monitor.end_wait();
   EXPECT_TRUE(sample_waits(4 * kSecond).empty());
   EXPECT_TRUE(sample_waits(9 * kSecond).empty());
+}
+
+TEST(WaitMonitorTest, RefusedClientBlamesItsPeerOnlyWhileItRetries) {
+  const FileDescriptor unlistening_socket(socket(AF_INET, SOCK_STREAM, 0));
+  const sockaddr_in address = to_socket_address({});
+  ASSERT_EQ(bind(unlistening_socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+  const Endpoint peer = get_local_endpoint(unlistening_socket.get());
+  EventLoop loop;
+  const ChannelClient client(loop, [peer] { return peer; }, {}, {}, {});
+  const auto is_peer_blamed = [&] {
+    return std::ranges::count(sample_waits(get_monotonic_time()), peer, &Wait::peer) > 0;
+  };
+  while (!is_peer_blamed()) loop.run_once();
+  sleep_for(5 * kRelocationCheckInterval);
+  EXPECT_FALSE(is_peer_blamed());
 }
 
 }  // namespace
