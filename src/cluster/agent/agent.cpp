@@ -37,13 +37,15 @@ class Agent {
         name_(std::move(name)),
         endpoint_(endpoint),
         data_directory_(std::move(data_directory)),
-        server_(
-            loop, listen_tcp(endpoint), secret, [this](auto id, ByteSpan frame) { handle_frame(id, frame); },
-            [this](auto id) {
-              readers_.erase(id);
-              watchers_.erase(id);
-              tasks_.erase(id);
-            }),
+        listener_(
+            get_socket_transport().accept_connections(loop, endpoint, secret,
+                                                      {[this](auto id, ByteSpan frame) { handle_frame(id, frame); },
+                                                       [this](auto id) {
+                                                         relays_.erase(id);
+                                                         readers_.erase(id);
+                                                         watchers_.erase(id);
+                                                         tasks_.erase(id);
+                                                       }})),
         metrics_(loop, listen_tcp(get_endpoint(1)), [this] { return format_metrics(); }),
         expiry_timer_(loop, [this] { check_launches(); }) {
     expiry_timer_.schedule_periodic(kSecond);
@@ -60,8 +62,6 @@ class Agent {
   }
 
  private:
-  using ChannelId = ChannelServer::ChannelId;
-
   struct Reader {
     Duration failure_timeout = 0;
     std::optional<Timer> close_timer;
@@ -74,12 +74,11 @@ class Agent {
 
   Path get_run_directory(std::uint64_t run_id) const { return data_directory_ / fmt::format("run-{:016x}", run_id); }
 
-  void send_reply(ChannelId id, const AgentReply& reply) {
-    if (Channel* channel = server_.find_channel(id)) send_agent_reply(*channel, reply);
-  }
+  void send_reply(ChannelId id, const AgentReply& reply) { listener_->send_frame(id, encode_agent_reply(reply)); }
 
   void handle_frame(ChannelId id, ByteSpan frame) {
     try {
+      if (const auto relay = relays_.find(id); relay != relays_.end()) return relay->second.handle_command(frame);
       std::visit(
           Overloaded{
               [&](const Heartbeat&) { handle_heartbeat(id); }, [&](const OpenRun& request) { open_run(id, request); },
@@ -107,6 +106,10 @@ class Agent {
               [&](const ReadOutputFile& request) {
                 send_reply(id, read_output_chunk(get_run_directory(request.run_id), request));
               },
+              [&](const OpenRelay& request) {
+                relays_.try_emplace(id, loop_, get_socket_transport(), secret_, request.batch_delay,
+                                    [this, id](ByteSpan reply) { listener_->send_frame(id, reply); });
+              },
               [](const CompressedRequest&) { throw Error("the request is compressed twice"); }},
           decode_agent_request(frame));
       if (const auto reader = readers_.find(id); reader != readers_.end())
@@ -133,7 +136,7 @@ class Agent {
     const RunRecord& record = request.plan.record;
     Reader& reader = readers_[id];
     reader.failure_timeout = record.spec.cluster.failure_timeout;
-    reader.close_timer.emplace(loop_, [this, id] { server_.find_channel(id)->close("the reader is silent"); });
+    reader.close_timer.emplace(loop_, [this, id] { listener_->close_channel(id); });
     reader.supervisor.emplace(
         loop_, NodeLaunch{request.plan, derive_run_key(secret_, record.run_id), get_run_directory(record.run_id)},
         get_endpoint(2), [this, id](const MachineEvent& event) { send_reply(id, event); });
@@ -178,7 +181,7 @@ class Agent {
     store_launch_number(request, directory);
     add_launch_claim(directory, request.plan.launcher_directory);
     log_info("joining launch {} of run {:016x}", request.plan.number, run_id);
-    launches_.try_emplace(run_id, AgentContext{loop_, secret_, server_, watchers_, get_endpoint(2)}, request.plan,
+    launches_.try_emplace(run_id, AgentContext{loop_, secret_, *listener_, watchers_, get_endpoint(2)}, request.plan,
                           request.machine, directory);
   }
 
@@ -295,7 +298,8 @@ class Agent {
   // By run. This keeps a controller that was cut off from reviving a launch.
   std::map<std::uint64_t, LaunchNumber> closed_launches_;
   std::map<ChannelId, TaskProcess> tasks_;
-  ChannelServer server_;
+  std::map<ChannelId, ControlRelay> relays_;
+  const std::unique_ptr<AgentListener> listener_;
   MetricsServer metrics_;
   Timer expiry_timer_;
 };
@@ -311,6 +315,8 @@ void run_agent(const ClusterFile& cluster, const std::string& machine_name, cons
   }
   set_log_name(machine_name);
   std::filesystem::create_directories(data_directory);
+  // Otherwise the first request would wait for it.
+  std::ignore = get_program_hash();
   EventLoop loop;
   bool is_stopping = false;
   std::optional<Agent> agent;

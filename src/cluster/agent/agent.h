@@ -5,6 +5,7 @@
 #include "cluster/agent/launch_plan.h"
 #include "cluster/agent/machine_progress.h"
 #include "cluster/agent/output_files.h"
+#include "cluster/agent/transport/relay_router.h"
 #include "cluster/controller/peer_messages.h"
 
 namespace lomond {
@@ -56,8 +57,8 @@ struct PeerRequest {
   std::uint64_t run_id = 0;
   LaunchNumber launch = 0;
   MachineIndex sender = 0;
-  MachineIndex receiver = 0;
   PeerMessage message;
+  MachineIndex receiver = 0;  // It follows the message, so that a relay gets a broadcast's common prefix once.
   std::optional<MachineIndex> forwarder;
 };
 
@@ -112,6 +113,11 @@ struct TaskResult {
   bool is_input_error = false;
 };
 
+// The connection's further frames are for a ControlRelay.
+struct OpenRelay {
+  Duration batch_delay = 0;
+};
+
 struct Heartbeat {
   // Replies only.
   std::uint32_t core_count = 0;
@@ -124,9 +130,10 @@ struct CompressedRequest {
   MachineIndex receiver = 0;  // Replaces JoinLaunch::machine.
 };
 
-using AgentRequest = std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun, StartTask, JoinLaunch, WatchRun,
-                                  LaunchCommand, SetTapeHash, CloseLaunch, PeerRequest, ListLaunches, FetchLaunch,
-                                  FetchPlacement, ReleaseRun, CompressedRequest, ListOutputFiles, ReadOutputFile>;
+using AgentRequest =
+    std::variant<Heartbeat, OpenRun, MachineCommand, DeleteRun, StartTask, JoinLaunch, WatchRun, LaunchCommand,
+                 SetTapeHash, CloseLaunch, PeerRequest, ListLaunches, FetchLaunch, FetchPlacement, ReleaseRun,
+                 CompressedRequest, ListOutputFiles, ReadOutputFile, OpenRelay>;
 // A string is the reason for a refusal.
 using AgentReply =
     std::variant<std::string, Heartbeat, MachineEvent, TaskResult, StoredLaunch, MachineProgress, PeerMessage,
@@ -138,12 +145,16 @@ inline constexpr std::string_view kClaimedRunRefusal =
     "from another output directory; if that is gone, add --delete-orphaned-replicas";
 
 // The codecs of the two variants are large, so only one file instantiates them.
-void send_agent_request(Channel& channel, const AgentRequest& request);
-void send_agent_reply(Channel& channel, const AgentReply& reply);
+Bytes encode_agent_request(const AgentRequest& request);
+Bytes encode_agent_reply(const AgentReply& reply);
 CompressedRequest compress_request(const AgentRequest& request);
 // Never returns a CompressedRequest. Throws Error if the sender is another build.
 AgentRequest decode_agent_request(ByteSpan frame);
 AgentReply decode_agent_reply(ByteSpan frame);
+
+// See RelayRouter::Options.
+RelayRouter make_relay_router(EventLoop& loop, const SecretKey& secret, const ControlSettings& settings,
+                              Duration timeout, std::vector<double> loads = {});
 
 // Returns after SIGINT. After SIGTERM, it first hands its work over to other machines, unless a second one follows.
 void run_agent(const ClusterFile& cluster, const std::string& machine_name, const Path& data_directory);

@@ -42,11 +42,9 @@ JoinLaunch make_join_request(const LaunchPlan& plan, MachineIndex machine, const
   return request;
 }
 
-void send_agent_request(Channel& channel, const AgentRequest& request) {
-  channel.send_message(get_program_hash(), request);
-}
+Bytes encode_agent_request(const AgentRequest& request) { return encode_value(get_program_hash(), request); }
 
-void send_agent_reply(Channel& channel, const AgentReply& reply) { channel.send_message(reply); }
+Bytes encode_agent_reply(const AgentReply& reply) { return encode_value(reply); }
 
 CompressedRequest compress_request(const AgentRequest& request) {
   CompressedRequest compressed;
@@ -68,5 +66,13 @@ AgentRequest decode_agent_request(ByteSpan frame) {
 }
 
 AgentReply decode_agent_reply(ByteSpan frame) { return decode_value<AgentReply>(frame); }
+
+RelayRouter make_relay_router(EventLoop& loop, const SecretKey& secret, const ControlSettings& settings,
+                              Duration timeout, std::vector<double> loads) {
+  return {loop,
+          get_socket_transport(),
+          secret,
+          {settings, timeout, encode_agent_request(OpenRelay{settings.relay_batch_delay}), std::move(loads)}};
+}
 
 }  // namespace lomond

@@ -8,7 +8,7 @@ JoinedLaunch::JoinedLaunch(const AgentContext& agent, LaunchPlan plan, MachineIn
     : agent_(agent),
       plan_(std::move(plan)),
       directory_(std::move(directory)),
-      transport_(agent.loop, agent.secret, agent.server, plan_, machine,
+      transport_(agent.loop, agent.secret, agent.listener, plan_, machine,
                  {std::bind_front(&LaunchMember::handle_message, &member_),
                   std::bind_front(&JoinedLaunch::handle_absence, this)}),
       progress_timer_(agent.loop, [this] { send_progress(); }),
@@ -75,7 +75,7 @@ void JoinedLaunch::send_progress() {
                           !progress.notes.empty() || !progress.counters.empty() || !progress.sessions.empty();
     if (!has_news && now - watcher.send_time < kControlHeartbeatInterval) continue;
     watcher.send_time = now;
-    send_agent_reply(*agent_.server.find_channel(channel_id), progress);
+    agent_.listener.send_frame(channel_id, encode_agent_reply(progress));
   }
   progress_timer_.schedule_once(has_watcher ? get_progress_interval(plan_.agents.size()) : kControlHeartbeatInterval);
 }

@@ -21,8 +21,8 @@ struct LaunchWatcher {
 struct AgentContext {
   EventLoop& loop;
   const SecretKey& secret;
-  ChannelServer& server;
-  std::map<ChannelServer::ChannelId, LaunchWatcher>& watchers;
+  AgentListener& listener;
+  std::map<ChannelId, LaunchWatcher>& watchers;
   Endpoint first_node_endpoint;
 };
 

@@ -8,17 +8,31 @@ constexpr std::size_t kMaxUnsentRequestCount = 4;
 constexpr int kMaxForwarderCount = 2;
 }  // namespace
 
+PeerTransport::PeerTransport(EventLoop& loop, const SecretKey& secret, AgentListener& listener, const LaunchPlan& plan,
+                             MachineIndex machine, Handlers handlers)
+    : loop_(loop),
+      secret_(secret),
+      listener_(listener),
+      plan_(plan),
+      machine_(machine),
+      handlers_(std::move(handlers)),
+      router_(make_relay_router(loop, secret, plan.setup.settings, plan.setup.settings.relay_timeout,
+                                plan.sum_planned_loads())),
+      idle_timer_(loop, [this] { close_idle_connections(); }) {
+  idle_timer_.schedule_periodic(plan.setup.timeouts.get_silence_timeout());
+}
+
 void PeerTransport::send_message(MachineIndex receiver, const PeerMessage& message,
                                  std::span<const MachineIndex> voters) {
   Link& link = links_[receiver];
-  const PeerRequest request{plan_.cluster.record.run_id, plan_.number, machine_, receiver, message};
+  const PeerRequest request{plan_.cluster.record.run_id, plan_.number, machine_, message, receiver};
   if (message.index() >= kPeerRequestTypeCount) {
     if (link.reply_forwarder) return queue_request(*link.reply_forwarder, request);
-    if (Channel* channel = server_.find_channel(link.reply_channel_id)) send_agent_reply(*channel, message);
-    return;
+    return listener_.send_frame(link.reply_channel_id, encode_agent_reply(message));
   }
   link.first_unanswered_time = std::min(link.first_unanswered_time, get_monotonic_time());
-  queue_request(receiver, request);
+  queue_request(receiver, request,
+                std::holds_alternative<ControlHeartbeat>(message) && std::ranges::count(voters, receiver) == 0);
   if (!is_overdue(receiver)) return;
   int forwarder_count = 0;
   for (const MachineIndex voter : voters) {
@@ -27,14 +41,14 @@ void PeerTransport::send_message(MachineIndex receiver, const PeerMessage& messa
   }
 }
 
-void PeerTransport::handle_request(ChannelServer::ChannelId channel_id, const PeerRequest& request) {
+void PeerTransport::handle_request(ChannelId channel_id, const PeerRequest& request) {
   // Nothing else shows that the connection of a forwarded message works.
   if (request.forwarder || request.receiver != machine_)
-    send_agent_reply(*server_.find_channel(channel_id), Heartbeat{});
+    listener_.send_frame(channel_id, encode_agent_reply(Heartbeat{}));
   if (request.receiver != machine_) {
     PeerRequest forwarded = request;
     forwarded.forwarder = machine_;
-    return queue_request(request.receiver, std::move(forwarded));
+    return queue_request(request.receiver, forwarded);
   }
   if (request.message.index() < kPeerRequestTypeCount) {
     links_[request.sender].reply_channel_id = channel_id;
@@ -48,33 +62,51 @@ bool PeerTransport::is_overdue(MachineIndex machine) {
   return links_[machine].first_unanswered_time < get_monotonic_time() - kControlHeartbeatInterval / 2;
 }
 
-void PeerTransport::queue_request(MachineIndex machine, PeerRequest request) {
+void PeerTransport::queue_request(MachineIndex machine, const PeerRequest& request, bool may_use_relay) {
   if (machine >= plan_.agents.size()) return;  // This machine lacks the configuration that has added it.
   Link& link = links_[machine];
-  link.unsent_requests.emplace_back(std::move(request));
+  link.is_used = true;
+  link.unsent_requests.push_back(encode_agent_request(request));
+  if (may_use_relay) link.unanswered_heartbeat = link.unsent_requests.back();
   if (link.unsent_requests.size() > kMaxUnsentRequestCount) link.unsent_requests.pop_front();
   if (const Timestamp now = get_monotonic_time(); now >= link.reconnection_time) {
     link.reconnection_time = now + plan_.setup.timeouts.get_suspicion_timeout();
-    link.client.emplace(
-        loop_, [endpoint = plan_.agents.at(machine)] { return endpoint; }, secret_, [&link] { send_requests(link); },
-        [this, machine](ByteSpan frame) { handle_reply(machine, decode_agent_reply(frame)); });
+    const auto handle_connection = [&link] {
+      if (link.unsent_requests.empty() && !link.unanswered_heartbeat.empty())
+        link.connection->send_frame(link.unanswered_heartbeat);
+      send_requests(link);
+    };
+    AgentConnection::Handlers handlers{
+        handle_connection, [this, machine](ByteSpan frame) { handle_reply(machine, decode_agent_reply(frame)); }};
+    link.connection = may_use_relay ? router_.connect_to_machine(machine, plan_.agents[machine], std::move(handlers))
+                                    : get_socket_transport().connect_to_agent(loop_, plan_.agents[machine], secret_,
+                                                                              std::move(handlers));
   }
   send_requests(link);
 }
 
 void PeerTransport::send_requests(Link& link) {
-  Channel* channel = link.client->get_channel();
-  for (; channel != nullptr && !link.unsent_requests.empty(); link.unsent_requests.pop_front())
-    send_agent_request(*channel, link.unsent_requests.front());
+  for (; link.connection->is_connected() && !link.unsent_requests.empty(); link.unsent_requests.pop_front())
+    link.connection->send_frame(link.unsent_requests.front());
 }
 
-void PeerTransport::handle_reply(MachineIndex machine, const AgentReply& reply) {
+// A former controller would keep one to each machine.
+void PeerTransport::close_idle_connections() {
+  for (auto& [machine, link] : links_) {
+    if (!std::exchange(link.is_used, false))
+      link = {.reply_channel_id = link.reply_channel_id, .reply_forwarder = link.reply_forwarder};
+  }
+}
+
+void PeerTransport::handle_reply(MachineIndex machine, AgentReply reply) {
   const ControlTimeouts& timeouts = plan_.setup.timeouts;
   Link& link = links_[machine];
   link.first_unanswered_time = kNever;
+  link.unanswered_heartbeat.clear();
   // The connection must outlive this handler, also if the process is paused in it.
   const Timestamp reconnection_time = std::exchange(link.reconnection_time, kNever);
-  const auto* message = std::get_if<PeerMessage>(&reply);
+  auto* message = std::get_if<PeerMessage>(&reply);
+  if (auto* report = std::get_if<MachineReport>(message)) report->relay_delay = link.connection->get_relay_delay();
   if (message != nullptr) handlers_.on_message(machine, *message);
   const Timestamp now = get_monotonic_time();
   link.reconnection_time = std::max(message != nullptr ? 0 : reconnection_time, now + timeouts.get_silence_timeout());
@@ -86,7 +118,7 @@ void PeerTransport::handle_reply(MachineIndex machine, const AgentReply& reply) 
   link.next_join_time = now + timeouts.get_silence_timeout();
   if (std::optional<JoinLaunch> join_request = handlers_.on_absence(machine, *absence)) {
     link.reconnection_time = now + timeouts.get_long_timeout();  // Its files can be large.
-    send_agent_request(*link.client->get_channel(), std::move(*join_request));
+    link.connection->send_frame(encode_agent_request(std::move(*join_request)));
   }
 }
 

@@ -1,5 +1,6 @@
 // Carries a launch's PeerMessages between agents. While a peer does not answer, they also travel through other voters,
-// so that one broken link hides no machine from the controller.
+// so that one broken link hides no machine from the controller. The controller reaches the voters directly, and the
+// other machines through a RelayRouter.
 #pragma once
 
 #include <deque>
@@ -16,37 +17,41 @@ class PeerTransport {
     std::function<std::optional<JoinLaunch>(MachineIndex, const LaunchAbsent&)> on_absence;
   };
 
-  PeerTransport(EventLoop& loop, const SecretKey& secret, const ChannelServer& server, const LaunchPlan& plan,
-                MachineIndex machine, Handlers handlers)
-      : loop_(loop), secret_(secret), server_(server), plan_(plan), machine_(machine), handlers_(std::move(handlers)) {}
+  PeerTransport(EventLoop& loop, const SecretKey& secret, AgentListener& listener, const LaunchPlan& plan,
+                MachineIndex machine, Handlers handlers);
 
   void send_message(MachineIndex receiver, const PeerMessage& message, std::span<const MachineIndex> voters);
-  void handle_request(ChannelServer::ChannelId channel_id, const PeerRequest& request);
+  void handle_request(ChannelId channel_id, const PeerRequest& request);
 
  private:
   struct Link {
-    std::optional<ChannelClient> client;
-    std::deque<AgentRequest> unsent_requests;
+    std::unique_ptr<AgentConnection> connection;
+    std::deque<Bytes> unsent_requests;
+    Bytes unanswered_heartbeat;       // A new connection repeats it.
+    bool is_used = false;             // Since the last check for idle connections.
     Timestamp reconnection_time = 0;  // A new connection is faster than the retransmissions after an outage.
     Timestamp first_unanswered_time = kNever;
     Timestamp next_join_time = 0;
     // A reply takes the way of the peer's last request.
-    ChannelServer::ChannelId reply_channel_id = 0;
+    ChannelId reply_channel_id = 0;
     std::optional<MachineIndex> reply_forwarder;
   };
 
   bool is_overdue(MachineIndex machine);
-  void queue_request(MachineIndex machine, PeerRequest request);
+  void queue_request(MachineIndex machine, const PeerRequest& request, bool may_use_relay = false);
+  void close_idle_connections();
   static void send_requests(Link& link);
-  void handle_reply(MachineIndex machine, const AgentReply& reply);
+  void handle_reply(MachineIndex machine, AgentReply reply);
 
   EventLoop& loop_;
   const SecretKey& secret_;
-  const ChannelServer& server_;
+  AgentListener& listener_;
   const LaunchPlan& plan_;
   const MachineIndex machine_;
   const Handlers handlers_;
+  RelayRouter router_;
   std::map<MachineIndex, Link> links_;
+  Timer idle_timer_;
 };
 
 }  // namespace lomond

@@ -29,25 +29,45 @@ bool are_enough_machines_present(const std::vector<MachineSpec>& machines, bool 
 
 }  // namespace
 
-RemoteMachine::RemoteMachine(EventLoop& loop, const MachineSpec& spec, const SecretKey& secret,
-                             const AgentRequest& first_request, Duration loss_timeout, Handlers handlers)
-    : handlers_(std::move(handlers)),
+RemoteMachine::RemoteMachine(EventLoop& loop, const AgentRequest& first_request, Duration loss_timeout,
+                             Handlers handlers)
+    : first_request_(first_request),
+      handlers_(std::move(handlers)),
       loss_timeout_(loss_timeout),
       heartbeat_interval_(std::min(loss_timeout / kMinHeartbeatsPerTimeout, kMaxMachineHeartbeatInterval)),
-      channel_(
-          loop, [endpoint = resolve_machine(spec)] { return endpoint; }, secret,
-          [this, &first_request] {
-            has_answered_ = false;
-            send_request(first_request);
-            handlers_.on_connect();
-          },
-          [this](ByteSpan frame) { handle_frame(frame); }),
       heartbeat_timer_(loop, [this] { send_heartbeat(); }) {
-  heartbeat_timer_.schedule_periodic(heartbeat_interval_);
+  schedule_heartbeat();
+}
+
+RemoteMachine::RemoteMachine(EventLoop& loop, const MachineSpec& spec, const SecretKey& secret,
+                             const AgentRequest& first_request, Duration loss_timeout, Handlers handlers)
+    : RemoteMachine(loop, first_request, loss_timeout, std::move(handlers)) {
+  connection_ =
+      get_socket_transport().connect_to_agent(loop, resolve_machine(spec), secret, make_connection_handlers());
+}
+
+RemoteMachine::RemoteMachine(EventLoop& loop, RelayRouter& router, MachineIndex machine, Endpoint endpoint,
+                             const AgentRequest& first_request, Duration loss_timeout, Handlers handlers)
+    : RemoteMachine(loop, first_request, loss_timeout, std::move(handlers)) {
+  connection_ = router.connect_to_machine(machine, endpoint, make_connection_handlers());
+}
+
+AgentConnection::Handlers RemoteMachine::make_connection_handlers() {
+  const auto handle_connection = [this] {
+    has_answered_ = false;
+    send_request(first_request_);
+    handlers_.on_connect();
+  };
+  return {handle_connection, [this](ByteSpan frame) { handle_frame(frame); }};
+}
+
+// All machines get theirs at the same times, so that those of a relay share a packet.
+void RemoteMachine::schedule_heartbeat() {
+  heartbeat_timer_.schedule_once(heartbeat_interval_ - get_monotonic_time() % heartbeat_interval_);
 }
 
 void RemoteMachine::send_request(const AgentRequest& request) {
-  if (Channel* channel = channel_.get_channel()) send_agent_request(*channel, request);
+  if (connection_->is_connected()) connection_->send_frame(encode_agent_request(request));
 }
 
 void RemoteMachine::handle_frame(ByteSpan frame) {
@@ -62,10 +82,11 @@ void RemoteMachine::handle_frame(ByteSpan frame) {
 }
 
 void RemoteMachine::send_heartbeat() {
+  schedule_heartbeat();
   send_request(Heartbeat{});
   silence_ += heartbeat_interval_;
   if (silence_ % loss_timeout_ >= heartbeat_interval_) return;
-  if (Channel* channel = channel_.get_channel()) channel->close("the machine does not answer");
+  connection_->reconnect();
   EventLoop::Callback(handlers_.on_loss)();
 }
 
@@ -84,14 +105,16 @@ void query_machines(const ClusterFile& cluster, const AgentRequest& request,
   raise_descriptor_limit();
   EventLoop loop;
   std::set<MachineIndex> answering_machines;
+  RelayRouter router = make_relay_router(loop, cluster.secret, {}, kQueryTimeout / 4);
   std::list<RemoteMachine> machines;
   for (MachineIndex machine = 0; machine < cluster.machines.size(); ++machine) {
-    if (!find_agent(cluster.machines[machine])) continue;
+    const std::optional<Endpoint> endpoint = find_agent(cluster.machines[machine]);
+    if (!endpoint) continue;
     const auto handle_reply = [&, machine](const AgentReply& reply) {
       if (answering_machines.insert(machine).second) on_reply(machine, reply);
     };
     machines.emplace_back(
-        loop, cluster.machines[machine], cluster.secret, request, ControlTimeouts().get_loss_timeout(),
+        loop, router, machine, *endpoint, request, ControlTimeouts().get_loss_timeout(),
         RemoteMachine::Handlers{
             .on_connect = [] {}, .on_refusal = [](const std::string&) {}, .on_loss = [] {}, .on_reply = handle_reply});
   }

@@ -20,6 +20,9 @@ class RemoteMachine final : public Machine {
   // the connection, and further connection attempts follow.
   RemoteMachine(EventLoop& loop, const MachineSpec& spec, const SecretKey& secret, const AgentRequest& first_request,
                 Duration loss_timeout, Handlers handlers);
+  // The same for one of many machines.
+  RemoteMachine(EventLoop& loop, RelayRouter& router, MachineIndex machine, Endpoint endpoint,
+                const AgentRequest& first_request, Duration loss_timeout, Handlers handlers);
 
   void handle_command(const MachineCommand& command) override { send_request(command); }
   void send_request(const AgentRequest& request);
@@ -28,13 +31,18 @@ class RemoteMachine final : public Machine {
   std::optional<Duration> get_silence() const { return has_answered_ ? std::optional(silence_) : std::nullopt; }
 
  private:
+  RemoteMachine(EventLoop& loop, const AgentRequest& first_request, Duration loss_timeout, Handlers handlers);
+
+  AgentConnection::Handlers make_connection_handlers();
+  void schedule_heartbeat();
   void handle_frame(ByteSpan frame);
   void send_heartbeat();
 
+  const AgentRequest& first_request_;
   Handlers handlers_;
   const Duration loss_timeout_;
   const Duration heartbeat_interval_;
-  ChannelClient channel_;
+  std::unique_ptr<AgentConnection> connection_;
   Timer heartbeat_timer_;
   Duration silence_ = 0;
   bool has_answered_ = false;

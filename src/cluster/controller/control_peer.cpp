@@ -50,7 +50,13 @@ void ControlPeer::handle_message(MachineIndex sender, const PeerMessage& message
 
 void ControlPeer::advance_time(Duration elapsed) {
   now_ += elapsed;
-  while (leadership_ && leadership_->next_heartbeat_time <= now_) {
+  // The heartbeats of a relay's block share a packet.
+  const std::size_t block_size = setup_.settings.machines_per_relay;
+  const auto is_within_block = [&] {
+    return committed_.machines.size() > block_size &&
+           leadership_->next_machine % committed_.machines.size() % block_size != 0;
+  };
+  while (leadership_ && (leadership_->next_heartbeat_time <= now_ || is_within_block())) {
     const MachineIndex machine = leadership_->next_machine++ % committed_.machines.size();
     leadership_->next_heartbeat_time += kControlHeartbeatInterval / std::ssize(committed_.machines);
     send_heartbeat(machine);
@@ -146,7 +152,8 @@ void ControlPeer::handle_report(MachineIndex sender, const MachineReport& report
     // With a wrong MTU, a machine answers heartbeats but never receives a configuration.
     if (committed_.machines[sender].exclusion >= Exclusion::kSilent && leadership_->commit_time) return;
   }
-  if (report.heartbeat_time) leadership_->controller.add_round_trip(sender, now_ - *report.heartbeat_time);
+  if (report.heartbeat_time)
+    leadership_->controller.add_round_trip(sender, now_ - *report.heartbeat_time - report.relay_delay);
   if (!leadership_->controller.handle_report(sender, report, now_)) return;
   if (now_ >= leadership_->next_plan_time) return propose_change();
   next_tick_time_ = std::min(next_tick_time_, leadership_->next_plan_time);

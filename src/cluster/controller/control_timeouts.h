@@ -69,6 +69,15 @@ struct ControlSettings {
   std::size_t max_immediate_exclusion_count = 2;
   // Each new host builds its own books, so a wider spread costs more than it gains.
   std::size_t max_hosts_per_split = 8;
+
+  // The square root of 1,000 machines, so that a relay has as many connections as its client.
+  std::size_t machines_per_relay = 32;
+  // A relay merges the replies of this long into one packet. Each report to the controller is that much later.
+  Duration relay_batch_delay = 10 * kMillisecond;
+  // A heartbeat that is repeated directly after this time still precedes the next one.
+  Duration relay_timeout = 300 * kMillisecond;
+  // Between attempts to replace direct connections by relayed ones.
+  Duration relay_return_interval = 5 * kSecond;
 };
 
 }  // namespace lomond

@@ -61,6 +61,7 @@ struct MachineReport {
   std::uint64_t sequence = 0;  // Within the incarnation.
   std::optional<Timestamp> heartbeat_time;
   MachineHealth health;
+  Duration relay_delay = 0;  // The receiver's transport sets it.
 };
 
 using PeerMessage = std::variant<VoteRequest, Proposal, ControlHeartbeat, Vote, Acceptance, MachineReport>;

@@ -109,7 +109,6 @@ class ClusterDeployment final : public Deployment {
   }
 
   void connect_machine(MachineIndex machine) {
-    const MachineSpec& spec = plan_.setup.machines[machine];
     MachineState& state = machines_.emplace_back();
     if (plan_.agents[machine].port == 0) return;
     RemoteMachine::Handlers handlers{
@@ -121,14 +120,16 @@ class ClusterDeployment final : public Deployment {
             },
         .on_loss = [] {},
         .on_reply = [this, machine](const AgentReply& reply) { handle_reply(machine, reply); }};
-    state.connection.emplace(arguments_.loop, spec, arguments_.layout.cluster.secret, watch_request_,
+    state.connection.emplace(arguments_.loop, router_, machine, plan_.agents[machine], watch_request_,
                              get_timeouts().get_loss_timeout(), std::move(handlers));
   }
 
   // The machine may have restarted, or the previous connection may have lost the join request.
   void handle_connection(MachineIndex machine) {
     machines_[machine].incarnation = 0;
-    if (step_ == Step::kJoin) send_join_request(machine);
+    if (step_ != Step::kJoin) return;
+    send_join_request(machine);
+    send_request(machine, watch_request_);
   }
 
   void handle_reply(MachineIndex machine, const AgentReply& reply) {
@@ -207,6 +208,8 @@ class ClusterDeployment final : public Deployment {
       machines_[machine].incarnation = 0;
       if (query_.answers[machine]) send_join_request(machine);
     }
+    // An earlier launch can move replicas until their peers' machines have left it, so the query is repeated.
+    for (const MachineIndex machine : joining_machines_) send_request(machine, watch_request_);
     start_step(Step::kJoin);
   }
 
@@ -223,12 +226,10 @@ class ClusterDeployment final : public Deployment {
       request_.abandoned_replicas.insert(missing_replicas.begin(), missing_replicas.end());
   }
 
-  // An earlier launch can move replicas until their peers' machines have left it, so the query is repeated.
   void send_join_request(MachineIndex machine) {
     std::get<CompressedRequest>(join_request_).receiver = machine;
     joining_machines_.insert(machine);
     send_request(machine, join_request_);
-    send_request(machine, watch_request_);
   }
 
   // Large inputs take long on all machines, and a stalled disk on one. A machine that joins late is like a spare.
@@ -380,6 +381,9 @@ class ClusterDeployment final : public Deployment {
   }
 
   AgentRequest watch_request_;
+  // Its timeout exceeds the interval of the heartbeats, because only those are certain to get a reply.
+  RelayRouter router_ = make_relay_router(arguments_.loop, arguments_.layout.cluster.secret, plan_.setup.settings,
+                                          get_timeouts().get_suspicion_timeout(), plan_.sum_planned_loads());
   std::deque<MachineState> machines_;
   PlacementQuery query_ = make_query();
   bool has_announced_wait_ = false;
