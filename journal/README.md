@@ -40,6 +40,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [event-delivery](decisions/event-delivery.md) | How are events merged? | Sorted batches | 169 to 75 ns on 2,000 instruments |
 | [trailing-windows](decisions/trailing-windows.md) | Must a slow strategy delay others? | Several windows per host. **Partly superseded** by [feed-distribution](decisions/feed-distribution.md) and [shared-books](decisions/shared-books.md) | |
 | [tape-generator](decisions/tape-generator.md) | How is a tape generated in parallel? | Schedule first | 340 ns per message |
+| [packed-feed](decisions/packed-feed.md) | How few bytes can a message take? | Bit-packed deltas, and orders named by their age | 6.7 instead of 8.6 |
 | [feed-by-instrument](decisions/feed-by-instrument.md) | What must a machine receive? | Only its instruments' sections | 42% fewer forwarded bytes |
 | [independent-hosts](decisions/independent-hosts.md) | Must hosts wait for each other? | Not with unicast | Half of the machines end at 21 s instead of 45 |
 | [memory-budget](decisions/memory-budget.md) | How much memory may the feed use? | Fixed shares of the machine's | 2.7 GiB instead of 6 |
@@ -92,6 +93,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [night-speed](measurements/night-speed.md) | What limits a night? | Dependent commits | 541-621 s at 56cc7ec |
 | [profile](decisions/profile.md) | How is a run's time measured? | Open intervals and histograms in shared counters | |
 | [night-profiles](measurements/night-profiles.md) | Where does the night's time go? | The profile after each large change | |
+| [feed-traffic](measurements/feed-traffic.md) | What does a cluster send, and what did each change save? | Over four fifths is the feed | |
 | [host-cost](measurements/host-cost.md) | What do hosts cost on small machines? | The relay and the books | 45% and 42% |
 | [step-profile](measurements/step-profile.md) | What does a step cost now? | See its profile by stage | |
 | [many-machines-as-processes](measurements/many-machines-as-processes.md) | Do connections per machine grow? | Only on the feed's replicas, the coordinator and the controller | 42 on the median machine |

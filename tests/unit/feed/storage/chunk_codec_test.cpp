@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <boost/algorithm/hex.hpp>
+
 #include "base/hash.h"
 #include "feed/storage/bit_stream.h"
 #include "feed/storage/instrument_codec.h"
@@ -84,6 +86,26 @@ TEST(ChunkCodecTest, PacksAnInstrumentIntoSixBytesPerMessage) {
   const Bytes record = encode_chunk(chunk);
   EXPECT_LT(record.size(), 6 * kMessageCount);
   EXPECT_TRUE(decode_chunk(record) == chunk);
+}
+
+// Commit 4edc6d1 wrote it. It has each kind of message.
+TEST(ChunkCodecTest, ReadsByteAlignedSections) {
+  const auto bytes = boost::algorithm::unhex(std::string(
+      "020201ef06aa8285c6d4eeccd97f010114b705b28499f3dae3e69685018c0253303030312020204005c9f22feef803d03dfe0f40460e"
+      "023d0bd6de286d870abce10f14eaa83ca70b08db2610220d0b6e1538c4ab13fc2165e2090b96151813b019820c0b1358b0b10bbcd905"
+      "0b082e000218ddfd1682110b039848012c0342170b1f68f17f2e46e801400d23f953012c533030df3031202020058b1f8853594e5458"
+      "961f2a9ec0e2043a156872d80946c0111b19420064803801b8384712543cc94b6266232bd096ab64035000f14264533030df30312020"
+      "200570c162100d018190bc0931093cf31f2203d00472c10250000000813027012990d4f8720f7ca0252203a0916f68350643e8011edb"
+      "2f0812de15cb095905720156d05e2b402643e0313f3f08640e161a1b000000"));
+  const Bytes record(bytes.begin(), bytes.end());
+  constexpr std::uint64_t kChunkHash = 0x42a8c25ec787febf;
+  constexpr Locate kLocate = 879;
+  const Bytes chunk = decode_chunk(record);
+  EXPECT_EQ(hash_bytes(chunk), kChunkHash);
+  const ChunkSelection selection = ChunkSelection().add_locate(kLocate);
+  const PartitionId partition = get_partition(kLocate);
+  EXPECT_TRUE(decode_selected_messages(filter_record(record, partition, selection), partition, kChunkHash, selection) ==
+              select_locate(chunk, kLocate));
 }
 
 TEST(ChunkCodecTest, RejectsMessagesOfAnotherSize) {
