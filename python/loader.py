@@ -7,6 +7,7 @@ from collections import abc
 from importlib import machinery, util
 
 _SCRIPT_MODULE_NAME = "__strategy__"
+_MAX_PICKLE_SIZE = 512 << 20  # That of a build.
 # multiprocessing.set_executable can select another version of Python, which cannot load the plugin.
 _SPAWN_CODE = """import sys
 from importlib import util
@@ -280,9 +281,9 @@ def _list_import_roots() -> list[bytes]:
     return [os.fsencode(path) for path in sys.path + zip_paths if isinstance(path, str)]
 
 
-def _find_module_files(name: str) -> abc.Iterator[tuple[str, str]]:
+def _find_module_files(name: str, search_path: abc.Iterable[object]) -> abc.Iterator[tuple[str, str]]:
     """Yields the name and file of the module's packages and then of the module, and executes none."""
-    directories = [path for path in sys.path if isinstance(path, str)]
+    directories = [path for path in search_path if isinstance(path, str)]
     parts = name.split(".")
     for count, part in enumerate(parts, 1):
         if (spec := machinery.PathFinder.find_spec(part, directories)) is None:
@@ -292,32 +293,121 @@ def _find_module_files(name: str) -> abc.Iterator[tuple[str, str]]:
             yield ".".join(parts[:count]), spec.origin
 
 
-def _list_imported_names(script_path: str) -> set[str]:
-    """Returns the outermost modules in the import statements of the script and its own modules, executed or not."""
-    with _StandardImports():
-        import ast
+class _ImportScanner:
+    """Finds what a strategy's callbacks can import, and executes nothing. It may include unused modules."""
 
-    unrecorded_names = sys.stdlib_module_names | {__name__}
-    names: set[str] = set()
-    sources = [("", script_path)]
-    for source_name, path in sources:
-        package = source_name if path.endswith("/__init__.py") else source_name.rpartition(".")[0]
+    def __init__(self, source_paths: list[str], pickles: list[bytes],
+                 is_installed: abc.Callable[[bytes], bool]) -> None:
+        self.is_installed = is_installed
+        self.roots: list[str] = []  # The user's directories that are in sys.path, or that the code may add to it.
+        self.own_paths = list(dict.fromkeys(source_paths))  # The user's modules and zip files.
+        self.package_names: set[str] = set()  # The outermost module of each import outside the standard library.
+        for root in _list_import_roots():
+            self.add_root(os.fsdecode(root))
+        self.add_root(os.path.dirname(source_paths[0]))
+        for content in pickles:
+            self.scan_pickle(content)
+        for path in self.own_paths:  # Each scan can append more.
+            if path.endswith(".py") and os.access(path, os.R_OK):
+                self.scan_source(path)
+
+    def add_file(self, path: str) -> None:
+        if path not in self.own_paths and os.access(path, os.R_OK) and not self.is_installed(os.fsencode(path)):
+            self.own_paths.append(path)
+
+    def add_root(self, path: str) -> None:
+        if (path := os.path.abspath(path)) in self.roots or path == "/" or self.is_installed(os.fsencode(path)):
+            return
+        if os.path.isdir(path):
+            return self.roots.append(path)
+        while not os.path.exists(path):
+            path = os.path.dirname(path)
+        if not os.path.isfile(path):
+            return
+        with _StandardImports():
+            import zipfile
         try:
+            with zipfile.ZipFile(path) as archive:
+                names = archive.namelist()
+        except (OSError, zipfile.BadZipFile):
+            return
+        if any(name.endswith((".py", ".pyc")) for name in names):
+            self.add_file(path)
+
+    def add_module(self, name: str, directories: list[str]) -> None:
+        for _, path in _find_module_files(name, directories):
+            self.add_file(path)
+
+    def list_module_names(self, directories: list[str]) -> list[str]:
+        names = {entry.partition(".")[0] for directory in directories
+                 if os.path.isdir(directory) and os.access(directory, os.R_OK) for entry in os.listdir(directory)}
+        return sorted(filter(str.isidentifier, names))
+
+    def add_all_modules(self, directories: list[str], source: bytes) -> None:
+        """Any directory can be a namespace package, so one without __init__.py counts only if `source` names it."""
+        for name in self.list_module_names(directories):
+            self.add_module(name, directories)
+            paths = [os.path.join(directory, name) for directory in directories]
+            self.add_all_modules([path for path in paths if os.path.isfile(f"{path}/__init__.py")
+                                  or (os.path.isdir(path) and name.encode() in source)], source)
+
+    def scan_pickle(self, content: bytes) -> None:
+        """A module's name is the operand of GLOBAL, or of a SHORT_BINUNICODE with its size."""
+        with _StandardImports():
+            import re
+        if names := "|".join(self.list_module_names(self.roots)).encode():
+            for match in re.finditer(rb"c((?:%s)[\w.]*)\n|\x8c(.)(?=%s)" % (names, names), content, re.DOTALL):
+                name = match[1] or content[match.end():match.end() + ord(match[2])]
+                self.add_module(name.decode(errors="replace"), self.roots)
+
+    def scan_constant(self, text: str, directory: str, can_be_root: bool) -> None:
+        if os.path.isfile(path := os.path.join(directory, text)) and os.access(path, os.R_OK):
             with open(path, "rb") as file:
-                nodes = list(ast.walk(ast.parse(file.read())))
-        except (OSError, SyntaxError, ValueError, RecursionError):
-            continue  # Its import reports that, if it ever runs.
-        modules = [alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names]
+                if file.read(2) in (b"\x80\2", b"\x80\3", b"\x80\4", b"\x80\5"):
+                    self.scan_pickle(file.read(_MAX_PICKLE_SIZE))
+        for root in (path, os.path.join(directory, "..", text)) if can_be_root else ():
+            if os.path.isdir(root) or root.endswith((".zip", ".whl")):
+                self.add_root(root)
+
+    def scan_source(self, path: str) -> None:
+        with _StandardImports():
+            import ast
+        with open(path, "rb") as file:
+            source = file.read()
+        for text in dict.fromkeys(os.fsdecode(source).replace("'", '"').split('"')):
+            if text and text.isprintable():
+                self.scan_constant(text, os.path.dirname(path), b"sys.path" in source)
+        if b"import_module" in source or b"__import__" in source:
+            self.add_all_modules(self.roots, source)
+        try:
+            nodes: list[ast.AST] = [ast.parse(source)]
+        except (SyntaxError, ValueError, RecursionError):
+            return  # Its import reports that, if it ever runs.
         for node in nodes:
-            if isinstance(node, ast.ImportFrom):
-                base = package.rsplit(".", node.level - 1)[0] if node.level else ""
-                modules += [".".join(filter(None, [base, node.module, alias.name])) for alias in node.names]
-        for module in modules:
-            files = [] if module.partition(".")[0] in unrecorded_names else list(_find_module_files(module))
-            names.update(name for name, _ in files[:1])
-            sources += [(name, path) for name, path in files
-                        if path.endswith(".py") and "-packages/" not in path and (name, path) not in sources]
-    return names
+            if isinstance(node, ast.Import):
+                for alias in node.names:
+                    self.add_import(alias.name, None, source)
+            elif isinstance(node, ast.ImportFrom):
+                base = os.path.normpath(path + "/.." * node.level) if node.level else None
+                for alias in node.names:
+                    self.add_import(".".join(filter(None, [node.module, alias.name])), base, source)
+            elif not isinstance(node, ast.expr):
+                nodes += ast.iter_child_nodes(node)
+
+    def add_import(self, name: str, base_directory: str | None, source: bytes) -> None:
+        directories = self.roots if base_directory is None else [base_directory]
+        self.add_module(name, directories)
+        if name.endswith("*"):
+            self.add_all_modules([os.path.join(directory, *name.split(".")[:-1]) for directory in directories], source)
+        package = name.partition(".")[0]
+        if base_directory is None and package != __name__ and package not in sys.stdlib_module_names:
+            self.package_names.update(list(dict(_find_module_files(name, sys.path)))[:1])
+
+
+def _scan_imports(source_paths: list[str], pickles: list[bytes],
+                  is_installed: abc.Callable[[bytes], bool]) -> tuple[list[bytes], list[str]]:
+    scanner = _ImportScanner(source_paths, pickles, is_installed)
+    return list(map(os.fsencode, scanner.own_paths)), sorted(scanner.package_names)
 
 
 def _locate_packages(expected_names: list[str], startup_modules: set[str], adds_imported: bool) -> dict[str, bytes]:
@@ -333,7 +423,7 @@ def _locate_packages(expected_names: list[str], startup_modules: set[str], adds_
             paths[name] = _get_module_file(sys.modules.get(name))
     for name in expected_names:
         if name not in paths:
-            paths[name] = dict(_find_module_files(name)).get(name)
+            paths[name] = dict(_find_module_files(name, sys.path)).get(name)
     return {name: os.fsencode(os.path.dirname(path) if os.path.basename(path).startswith("__init__.") else path)
             for name, path in paths.items() if isinstance(path, str)
             and not any(paths.get(name.rsplit(".", count + 1)[0]) for count in range(name.count(".")))}

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace lomond {
@@ -18,7 +19,10 @@ struct PythonScript {
   std::vector<std::string> expected_packages;
   // Only for the check before a run, which also expects each package that an import statement names.
   std::function<bool(const std::string& path)> is_installed;
-  std::string executable;  // If it is empty, the interpreter for which the plugin was built.
+  // Also only for the check. It ends the observation, and returns the script and the other known source files.
+  std::function<std::vector<std::string>()> finish_observation;
+  std::vector<std::string_view> parameter_files;  // Their contents, which can be pickles.
+  std::string executable;                         // If it is empty, the interpreter for which the plugin was built.
   // The installed modules that the script imports before any other code. The check sets them, and a template imports
   // them.
   std::vector<std::string> library_imports;
@@ -28,6 +32,7 @@ struct PythonScript {
   std::function<void(const std::string&)> on_load_error;
 
   std::vector<std::string> final_import_roots;  // Receives sys.path after the constructor.
+  std::vector<std::string> module_paths;        // Receives the user's modules and zip files that a callback can import.
   // Receives the file or directory of each imported or expected package outside the standard library, by name, also if
   // the constructor throws.
   std::map<std::string, std::string> package_paths;

@@ -243,6 +243,14 @@ Strategy* create_python_strategy(PythonScript& script, const std::set<std::strin
                             script.binds_callbacks_once ? get_loader_function("_bind_callbacks")(instance) : instance);
 }
 
+void scan_imports(PythonScript& script) {
+  const std::vector<py::bytes> pickles(script.parameter_files.begin(), script.parameter_files.end());
+  const py::tuple result = get_loader_function("_scan_imports")(decode_paths(script.finish_observation()), pickles,
+                                                                py::cpp_function(script.is_installed));
+  script.module_paths = result[0].cast<std::vector<std::string>>();
+  for (const py::handle name : result[1]) script.expected_packages.push_back(name.cast<std::string>());
+}
+
 Strategy* load_script(PythonScript& script, const Parameters& parameters) {
   if (template_startup_modules != nullptr) PyOS_AfterFork_Child();
   const std::set<std::string> startup_modules =
@@ -255,10 +263,7 @@ Strategy* load_script(PythonScript& script, const Parameters& parameters) {
         .attr("watch_names")(script.expected_packages, py::cpp_function(script.on_package_use));
   });
   const auto locate_packages = [&] {
-    if (script.is_installed) {
-      for (const py::handle name : get_loader_function("_list_imported_names")(decode_path(script.path)))
-        script.expected_packages.push_back(name.cast<std::string>());
-    }
+    if (script.is_installed) scan_imports(script);
     script.package_paths =
         get_loader_function("_locate_packages")(script.expected_packages, startup_modules, bool(script.is_installed))
             .cast<std::map<std::string, std::string>>();

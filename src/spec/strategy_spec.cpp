@@ -348,12 +348,7 @@ class StrategyExpander {
 }  // namespace
 
 BuildSources get_build_sources(const StrategySpec& strategy) {
-  const StrategyConfig& config = strategy.sim.strategy;
-  BuildSources sources{strategy.build_path, config.kind == StrategyKind::kPython, strategy.loaded_paths};
-  for (const Parameter& parameter : config.parameters) {
-    if (const auto content = read_parameter_file(parameter)) sources.parameter_files.push_back(*content);
-  }
-  return sources;
+  return {strategy.build_path, strategy.sim.strategy.kind == StrategyKind::kPython, strategy.loaded_paths};
 }
 
 std::string read_strategy_build(const StrategySpec& strategy) {

@@ -2,16 +2,14 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <fstream>
+#include <functional>
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "io/mapped_file.h"
 #include "strategy_package/build_archive.h"
 #include "strategy_package/build_neighbours.h"
 #include "strategy_package/elf_library.h"
-#include "strategy_package/python_imports.h"
 
 namespace lomond {
 namespace {
@@ -35,41 +33,6 @@ std::optional<std::string> read_file_signature(const Path& path) {
   std::string signature(4, '\0');
   file.read(signature.data(), std::ssize(signature));
   return signature;
-}
-
-// Returns the zip file or wheel that an entry of sys.path names or lies in.
-std::optional<Path> find_zip_file(Path import_root) {
-  while (import_root.has_filename() && !has_path(import_root)) import_root = import_root.parent_path();
-  return read_file_signature(import_root) == "PK\3\4" ? std::optional(import_root) : std::nullopt;
-}
-
-// Whether the central directory of the zip file lists a Python module.
-bool has_python_member(const Path& zip_path) {
-  constexpr std::size_t kEndRecordSize = 22, kDirectorySizeOffset = 12, kZip64RecordsSize = 76;
-  constexpr std::size_t kEntrySize = 46, kNameSizeOffset = 28;
-  const MappedFile file(zip_path);
-  const std::string_view content = file.get_content();
-  if (content.size() < kEndRecordSize) return false;
-  const std::size_t end_offset = content.rfind("PK\5\6", content.size() - kEndRecordSize);
-  if (end_offset == content.npos) return false;
-  std::uint32_t directory_size = 0;
-  std::memcpy(&directory_size, &content[end_offset + kDirectorySizeOffset], sizeof(directory_size));
-  std::size_t offset = end_offset - std::min(end_offset, directory_size + kZip64RecordsSize);
-  for (; (offset = content.find("PK\1\2", offset)) != content.npos && offset + kEntrySize <= end_offset; ++offset) {
-    std::uint16_t name_size = 0;
-    std::memcpy(&name_size, &content[offset + kNameSizeOffset], sizeof(name_size));
-    const std::string_view name = content.substr(offset + kEntrySize, name_size);
-    if (name.ends_with(".py") || name.ends_with(".pyc")) return true;
-  }
-  return false;
-}
-
-// Whether a string constant that names `path` could be meant for sys.path.
-bool is_possible_import_root(const Path& path) {
-  if (has_path(path / "")) return true;
-  if (path.extension() != ".zip" && path.extension() != ".whl") return false;
-  const std::optional<Path> zip_path = find_zip_file(path);
-  return zip_path && has_python_member(*zip_path);
 }
 
 bool asks_for_location(std::string_view code) {
@@ -107,13 +70,11 @@ class BuildCollector {
       const bool is_library = is_elf_image(signature) && path.filename().native().find(".so") != std::string::npos;
       if (is_library || path.extension() == ".py" || path.extension() == ".pyc") add_code_file(path);
     }
-    for (const Path& root : list_trace_paths(trace_, kImportRoot)) add_import_root(root);
-    if (is_python_) {
-      add_import_root(archive_.entry_path.parent_path());
-      for (const Path& root : read_search_path("PYTHONPATH")) add_import_root(root);
-      for (const std::string_view content : sources.parameter_files) modules_.find_pickle_imports(content);
+    for (const Path& path : list_paths_of(kModule)) add_code_file(path);
+    for (const Path& path : list_declared_paths(trace_)) {
+      if (is_within(path, working_directory_)) archive_.working_directory = working_directory_;
+      is_code_path(path) ? add_code_file(path) : void(add_file(resolve_links(path, trace_)));
     }
-    add_declared_files();
     // Scanning a file can add more.
     for (std::size_t index = 0; index < code_paths_.size(); ++index) scan_code_file(Path(code_paths_[index]));
     for (const Path& text : list_paths_of(kParameter)) add_constant(text.native(), true);
@@ -158,15 +119,6 @@ class BuildCollector {
     if (add_file(path)) code_paths_.push_back(path);
   }
 
-  void add_declared_files() {
-    for (const Path& pattern : list_paths_of(kDeclared)) {
-      for (const Path& path : expand_file_glob(pattern)) {
-        if (is_within(path, working_directory_)) archive_.working_directory = working_directory_;
-        is_code_path(path) ? add_code_file(path) : void(add_file(resolve_links(path, trace_)));
-      }
-    }
-  }
-
   void add_constant(std::string_view text, bool can_name_directory) {
     for (const Path& name : Path(text)) constant_names_.insert(name);
     // Of "data/{symbol}.csv", only the directory exists.
@@ -179,40 +131,20 @@ class BuildCollector {
     }
   }
 
-  void add_import_root(const Path& directory) {
-    if (installed_files_.contains(directory)) return;
-    if (const std::optional<Path> zip_path = find_zip_file(directory)) {
-      add_code_file(*zip_path);
-    } else {
-      modules_.add_root(directory);
-    }
-  }
-
   void scan_code_file(const Path& path) {
     const std::string_view code = contents_.at(path);
-    if (find_zip_file(path)) return;
+    if (code.starts_with("PK\3\4")) return;  // A zip file.
     const bool is_source = is_python_ && !is_elf_image(code);
     archive_.is_location_dependent |= asks_for_location(code);
     std::vector<Path> library_directories = read_search_path("LD_LIBRARY_PATH");
     std::ranges::move(list_run_path(code, path.parent_path()), std::back_inserter(library_directories));
     library_directories.push_back(path.parent_path());
-    const bool changes_import_roots = is_source && code.find("sys.path") != code.npos;
     for (const std::string_view text : list_path_constants(code)) {
       if (text.find(".so") != text.npos) {
         for (const Path& directory : library_directories) add_named_library(normalize_path(directory / text));
       }
       add_constant(text, is_source);
-      if (!is_source) continue;
-      const Path named_path = normalize_path(path.parent_path() / text);
-      if (is_pickle(read_file_signature(named_path).value_or("")) && has_space_for(named_path)) {
-        modules_.find_pickle_imports(read_file(named_path));
-      } else if (changes_import_roots) {
-        for (const Path& root : {named_path, normalize_path(path.parent_path() / ".." / text)}) {
-          if (root.has_filename() && is_possible_import_root(root)) add_import_root(root);
-        }
-      }
     }
-    if (is_source) modules_.find_source_imports(code, path.parent_path());
   }
 
   // A library of that name which the constructor has loaded takes precedence.
@@ -224,7 +156,8 @@ class BuildCollector {
 
   void store_import_roots() {
     for (const Path& root : read_search_path("PYTHONPATH")) {
-      if (root != archive_.entry_path.parent_path() && archive_.has_file_within(find_zip_file(root).value_or(root)))
+      const bool is_in_zip_file = std::ranges::any_of(code_paths_, std::bind_front(is_within, root));
+      if (root != archive_.entry_path.parent_path() && (is_in_zip_file || archive_.has_file_within(root)))
         archive_.import_roots.push_back(root);
     }
   }
@@ -401,7 +334,6 @@ class BuildCollector {
   std::set<Path> near_directories_;
   std::set<Path> relative_constants_;  // The existing paths that constants name from the working directory.
   std::vector<Path> incomplete_directories_;
-  ModuleFinder modules_{[this](const Path& path) { add_code_file(path); }};
   std::map<Path, std::string> contents_;
   std::vector<Path> code_paths_;
   std::set<Path> constant_names_;  // The components of the string constants and parameters.

@@ -11,7 +11,6 @@ struct BuildSources {
   Path path;  // Of the script, library or build archive that the spec names.
   bool is_python = false;
   LoadTrace trace;
-  std::vector<std::string_view> parameter_files;  // Their contents.
 };
 
 struct CollectedBuild {

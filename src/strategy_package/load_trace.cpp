@@ -1,6 +1,8 @@
 #include "strategy_package/load_trace.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -42,6 +44,13 @@ std::vector<Path> list_trace_paths(const LoadTrace& trace, TraceKind kind) {
     if (entry.starts_with(static_cast<char>(kind)))
       paths.emplace_back(entry.substr(kind == TraceKind::kFingerprint ? entry.find('/') : 1));
   }
+  return paths;
+}
+
+std::vector<Path> list_declared_paths(const LoadTrace& trace) {
+  std::vector<Path> paths;
+  for (const Path& pattern : list_trace_paths(trace, TraceKind::kDeclared))
+    std::ranges::move(expand_file_glob(pattern), std::back_inserter(paths));
   return paths;
 }
 
@@ -127,6 +136,12 @@ LoadTrace decode_load_trace(std::string_view records, const Path& entry_path) {
   }
   remove_duplicates(trace);
   return trace;
+}
+
+LoadTrace finish_observation(const Path& entry_path, int output_descriptor) {
+  const std::string records = read_file(fmt::format("/proc/self/fd/{}", output_descriptor));
+  dup2(open_file("/dev/null", O_WRONLY).get(), output_descriptor);
+  return decode_load_trace(records, entry_path);
 }
 
 }  // namespace lomond

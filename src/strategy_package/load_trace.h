@@ -20,6 +20,7 @@ enum class TraceKind : char {
   kLink = '@',         // A symbolic link that it has followed.
   kRelative = '.',     // It has reached the path from its working directory.
   kImportRoot = 'i',   // An entry of sys.path, in their order.
+  kModule = 'm',       // A module or zip file that a callback can import.
   kDeclared = '&',     // A glob of the spec's `files`.
   kParameter = 'p',    // Its text is a string parameter, which can name a path.
   kFingerprint = '!',  // A hash and then the path of a file that it has read, and that no snapshot has.
@@ -32,6 +33,8 @@ inline bool has_trace_entry(const LoadTrace& trace, TraceKind kind, const Path& 
   return std::ranges::count(trace, make_trace_entry(kind, path)) > 0;
 }
 std::vector<Path> list_trace_paths(const LoadTrace& trace, TraceKind kind);
+// Returns the files that match the kDeclared entries.
+std::vector<Path> list_declared_paths(const LoadTrace& trace);
 void remove_duplicates(LoadTrace& trace);
 std::string make_fingerprint_entry(const Path& path);
 // Returns the paths of the kFingerprint entries that still match, or of the others.
@@ -44,5 +47,7 @@ Path resolve_links(const Path& path, LoadTrace& trace);
 void observe_constructor(const Path& entry_path, int output_descriptor);
 // `records` is that output.
 LoadTrace decode_load_trace(std::string_view records, const Path& entry_path);
+// Discards all further output, and decodes that so far.
+LoadTrace finish_observation(const Path& entry_path, int output_descriptor);
 
 }  // namespace lomond

@@ -12,6 +12,7 @@
 #include "runtime/strategy/spec_parameters.h"
 #include "runtime/strategy/strategy_runner.h"
 #include "runtime/stream/halt_error.h"
+#include "runtime/stream/shared_inputs.h"
 #include "strategies/bundled.h"
 #include "strategy_package/absolute_paths.h"
 #include "strategy_package/build_collector.h"
@@ -27,6 +28,7 @@ struct LoadOptions {
   RuleVersions rules = kCurrentRules;
   ConstructorReport* report = nullptr;
   int trace_descriptor = -1;              // With `report`.
+  std::vector<Path> declared_paths;       // With `report`.
   std::string* package_change = nullptr;  // If it is null, the import of a changed package is an error.
   const Confinement* confinement = nullptr;
 };
@@ -177,11 +179,7 @@ class ProcessBuild {
   Strategy* construct_script(const StrategyConfig& config, const Parameters& parameters, const LoadOptions& options) {
     PythonScript& script = describe_script();
     script.binds_callbacks_once = options.rules.matching < 3;
-    if (options.report != nullptr) {
-      script.is_installed = [files = InstalledFiles(entry_path_.parent_path())](const std::string& path) mutable {
-        return files.contains(normalize_path(path));
-      };
-    }
+    if (options.report != nullptr) prepare_import_scan(config, options);
     for (const InstalledPackage& package : config.installed_packages) script.expected_packages.push_back(package.name);
     script.on_package_use = [this, options](const std::string& name) {
       report_package_change(package_changes_.use_package(name), options);
@@ -199,10 +197,31 @@ class ProcessBuild {
     }
     check_packages();
     runs_exit_handlers_ = options.report == nullptr;  // The interpreter of a check is not finalized.
-    if (options.report != nullptr)
-      *options.report = {script.final_import_roots, list_installed_packages(script, config.installed_packages),
-                         script.library_imports};
+    if (ConstructorReport* report = options.report) {
+      *report = {{}, list_installed_packages(script, config.installed_packages), script.library_imports};
+      for (const std::string& root : script.final_import_roots)
+        report->trace.push_back(make_trace_entry(TraceKind::kImportRoot, normalize_path(root)));
+      for (const std::string& path : script.module_paths)
+        report->trace.push_back(make_trace_entry(TraceKind::kModule, path));
+    }
     return strategy;
+  }
+
+  void prepare_import_scan(const StrategyConfig& config, const LoadOptions& options) {
+    script_.is_installed = [files = InstalledFiles(entry_path_.parent_path())](const std::string& path) mutable {
+      return files.contains(normalize_path(path));
+    };
+    script_.finish_observation = [this, options] {
+      std::vector<Path> paths = options.declared_paths;
+      const LoadTrace trace = finish_observation(entry_path_, options.trace_descriptor);
+      std::ranges::move(list_trace_paths(trace, TraceKind::kRead), std::back_inserter(paths));
+      std::erase_if(paths, [](const Path& path) { return path.extension() != ".py"; });
+      paths.insert(paths.begin(), entry_path_);
+      return std::vector<std::string>(paths.begin(), paths.end());
+    };
+    for (const Parameter& parameter : config.parameters) {
+      if (const auto content = read_parameter_file(parameter)) script_.parameter_files.push_back(*content);
+    }
   }
 
   PythonScript& describe_script() {
@@ -287,11 +306,14 @@ std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, con
   return create_strategy(config, builds_directory, {.rules = rules, .package_change = &package_change});
 }
 
-std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, int trace_descriptor,
-                                         ConstructorReport& report) {
+std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, const std::vector<Path>& declared_paths,
+                                         int trace_descriptor, ConstructorReport& report) {
   static std::string ignored_change;  // The report shows it.
   return create_strategy(config, {},
-                         {.report = &report, .trace_descriptor = trace_descriptor, .package_change = &ignored_change});
+                         {.report = &report,
+                          .trace_descriptor = trace_descriptor,
+                          .declared_paths = declared_paths,
+                          .package_change = &ignored_change});
 }
 
 void exit_after_strategy() {

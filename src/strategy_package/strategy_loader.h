@@ -8,6 +8,7 @@
 #include "lomond/strategy.h"
 #include "runtime/stream/session_config.h"
 #include "strategy_package/confinement.h"
+#include "strategy_package/load_trace.h"
 
 namespace lomond {
 
@@ -32,13 +33,15 @@ std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, con
 
 // What only the interpreter knows of a constructor.
 struct ConstructorReport {
-  std::vector<std::string> import_roots;
+  LoadTrace trace;  // Its kImportRoot and kModule entries.
   std::vector<InstalledPackage> installed_packages;
   std::vector<std::string> library_imports;  // See PythonLibraries.
 };
 
-// Loads a strategy whose config.build is absolute, under observe_constructor.
-std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, int trace_descriptor, ConstructorReport& report);
+// Loads a strategy whose config.build is absolute, under observe_constructor. declared_paths are the matches of
+// `files`.
+std::unique_ptr<Strategy> trace_strategy(const StrategyConfig& config, const std::vector<Path>& declared_paths,
+                                         int trace_descriptor, ConstructorReport& report);
 
 // Runs the strategy's exit handlers and static destructors, flushes its files, deletes all but its outputs from the
 // private directory, and exits with status 0. It waits for no thread.

@@ -35,6 +35,7 @@ constexpr int kMaxCheckAttemptCount = 8;
 struct CheckRequest {
   StrategyConfig config;  // Its build is the original file.
   std::vector<Bytes> shared_inputs;
+  LoadTrace earlier_trace;  // It has the globs of `files`.
 };
 
 std::string read_from_start(const FileDescriptor& file) {
@@ -60,7 +61,7 @@ void set_installed_packages(StrategySpec& strategy, const std::vector<InstalledP
 }
 
 // Of an earlier construction, it keeps the writes, and the hashes of the files that only it has read.
-void update_trace(StrategySpec& strategy, LoadTrace trace, const std::vector<std::string>& import_roots) {
+void update_trace(StrategySpec& strategy, LoadTrace trace, const LoadTrace& reported_trace) {
   using enum TraceKind;
   for (const Path& path : list_trace_paths(strategy.loaded_paths, kRead)) {
     if (!has_trace_entry(trace, kRead, path)) trace.push_back(make_fingerprint_entry(path));
@@ -74,7 +75,7 @@ void update_trace(StrategySpec& strategy, LoadTrace trace, const std::vector<std
     for (const Path& path : list_trace_paths(strategy.loaded_paths, kind))
       trace.push_back(make_trace_entry(kind, path));
   }
-  for (const std::string& root : import_roots) trace.push_back(make_trace_entry(kImportRoot, normalize_path(root)));
+  trace.insert(trace.end(), reported_trace.begin(), reported_trace.end());
   for (const Parameter& parameter : strategy.sim.strategy.parameters) {
     const auto* text = std::get_if<std::string>(&parameter.value);
     if (text != nullptr && !read_parameter_file(parameter)) trace.push_back(make_trace_entry(kParameter, *text));
@@ -89,7 +90,8 @@ class ConstructorCheck {
   ConstructorCheck(EventLoop& loop, StrategyLimits limits, StrategySpec& strategy, ConstructorResult& result,
                    ProcessTemplate* process_template)
       : process_(loop, *monitor_, limits, [](const std::string&) {}) {
-    CheckRequest request{strategy.sim.strategy, export_shared_inputs(list_shared_inputs(strategy.sim.strategy))};
+    CheckRequest request{strategy.sim.strategy, export_shared_inputs(list_shared_inputs(strategy.sim.strategy)),
+                         strategy.loaded_paths};
     request.config.build = strategy.build_path;
     const Path entry_path = get_entry_path(strategy.build_path, request.config.kind == StrategyKind::kPython);
     ChildOptions options{{"internal-check", request.config.name},
@@ -103,7 +105,7 @@ class ConstructorCheck {
       const auto report = strategy.is_trace_partial || report_bytes.empty()
                               ? ConstructorReport()
                               : decode_value<ConstructorReport>(to_bytes(report_bytes));
-      update_trace(strategy, decode_load_trace(read_from_start(trace_file_), entry_path), report.import_roots);
+      update_trace(strategy, decode_load_trace(read_from_start(trace_file_), entry_path), report.trace);
       strategy.library_imports = report.library_imports;
       if (strategy.is_trace_partial) {
         result.interruption = process_exit;
@@ -197,10 +199,7 @@ bool can_see_own_writes(const StrategySpec& strategy, const ConstructorResult& r
 
 // `names` has the earlier results by their sources, because the strategies of a sweep mostly share one build.
 void name_build(StrategySpec& strategy, std::map<Bytes, std::string>& names) {
-  std::vector<Parameter> files = strategy.sim.strategy.parameters;
-  std::erase_if(files, [](const Parameter& parameter) { return !read_parameter_file(parameter); });
-  std::string& name =
-      names[encode_value(strategy.build_path, strategy.sim.strategy.kind, strategy.loaded_paths, files)];
+  std::string& name = names[encode_value(strategy.build_path, strategy.sim.strategy.kind, strategy.loaded_paths)];
   if (name.empty()) {
     const CollectedBuild build = collect_build(get_build_sources(strategy));
     name = build.name;
@@ -294,8 +293,9 @@ void run_strategy_check_process() {
   std::unique_ptr<Strategy> strategy;
   try {
     ConstructorReport report;
-    strategy =
-        construct_strategy([&] { return trace_strategy(request.config, kCheckTraceDescriptor, report); }, monitor);
+    const std::vector<Path> declared_paths = list_declared_paths(request.earlier_trace);
+    strategy = construct_strategy(
+        [&] { return trace_strategy(request.config, declared_paths, kCheckTraceDescriptor, report); }, monitor);
     write_all(kCheckReportDescriptor, encode_value(report));
   } catch (const HaltError& error) {
     write_all(kCheckErrorDescriptor, to_bytes(std::string_view(error.what())));
