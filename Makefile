@@ -23,7 +23,7 @@ CONFIGURE_WITH_CLANG := $(CONFIGURE) -DCMAKE_CXX_COMPILER=clang++-19
 STAGE_JOB_COUNT := $(shell [ $(CORE_COUNT) -ge 8 ] && echo 5 || echo 2)
 
 .PHONY: all configure install package wheel demo test test-dependencies test-programs test-cpp test-python test-quick lint \
-  sanitize sanitize-address sanitize-thread
+  test-wheel sanitize sanitize-address sanitize-thread
 
 all: configure
 	cmake --build build
@@ -42,6 +42,10 @@ WHEEL_PYTHON ?= $(PYTHON)
 wheel: configure
 	cmake -DWHEEL_PYTHON="$$(command -v $(WHEEL_PYTHON))" build
 	cmake --build build --target wheel
+
+# WHEEL_PYTHON needs pip and pandas.
+test-wheel: all wheel
+	LOMOND_WHEEL_PYTHON="$$(command -v $(WHEEL_PYTHON))" $(PYTHON) -m pytest -q tests/integration/python -k test_wheel
 
 # Exit status 1 is the expected result: the demo includes a defective strategy.
 demo: all

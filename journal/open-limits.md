@@ -19,7 +19,6 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 | A truncated packet at a gap that another channel fills is taken for that copy | `test_truncated_last_packet_at_a_gap_that_another_channel_fills_is_reported` | [None: the capture can equal a complete one](bugs/tape/truncated-header-before-late-packets.md) |
 | An order that arrives after the seal has no report | `test_order_that_arrives_after_the_seal_is_rejected` | [None: the venue has to end](bugs/venue/orders-unanswered-at-the-seal.md). The order has no effect |
 | After a crash, two intact replicas need `--abandon-disk` | `test_crashed_run_resumes_on_two_intact_replicas` | [No safe fix exists](bugs/journal/lost-disk-needed-consent.md) |
-| An edit reaches a strategy that opens a distant file, or a writable database, by an absolute path | `test_edit_at_an_absolute_path_does_not_reach_a_replay` | [Redirect a database with its log](decisions/redirected-paths.md). A distant file can be listed in `files` |
 
 ## Without a test
 

@@ -7,7 +7,7 @@ from collections import abc
 from importlib import machinery, util
 
 _SCRIPT_MODULE_NAME = "__strategy__"
-_MAX_PICKLE_SIZE = 512 << 20  # That of a build.
+_MAX_PICKLE_SIZE = 64 << 20  # The scan of a larger file covers only its start.
 # multiprocessing.set_executable can select another version of Python, which cannot load the plugin.
 _SPAWN_CODE = """import sys
 from importlib import util
@@ -296,15 +296,17 @@ def _find_module_files(name: str, search_path: abc.Iterable[object]) -> abc.Iter
 class _ImportScanner:
     """Finds what a strategy's callbacks can import, and executes nothing. It may include unused modules."""
 
-    def __init__(self, source_paths: list[str], pickles: list[bytes],
-                 is_installed: abc.Callable[[bytes], bool]) -> None:
+    def __init__(self, paths: list[str], pickles: list[bytes], is_installed: abc.Callable[[bytes], bool]) -> None:
+        """`paths` has the script, and then the files that are declared or that the constructor has read."""
         self.is_installed = is_installed
         self.roots: list[str] = []  # The user's directories that are in sys.path, or that the code may add to it.
-        self.own_paths = list(dict.fromkeys(source_paths))  # The user's modules and zip files.
+        self.own_paths = [paths[0]]  # The user's modules and zip files.
         self.package_names: set[str] = set()  # The outermost module of each import outside the standard library.
         for root in _list_import_roots():
             self.add_root(os.fsdecode(root))
-        self.add_root(os.path.dirname(source_paths[0]))
+        self.add_root(os.path.dirname(paths[0]))
+        for path in paths:
+            self.add_file(path) if path.endswith(".py") else self.scan_data_file(path)
         for content in pickles:
             self.scan_pickle(content)
         for path in self.own_paths:  # Each scan can append more.
@@ -360,11 +362,14 @@ class _ImportScanner:
                 name = match[1] or content[match.end():match.end() + ord(match[2])]
                 self.add_module(name.decode(errors="replace"), self.roots)
 
-    def scan_constant(self, text: str, directory: str, can_be_root: bool) -> None:
-        if os.path.isfile(path := os.path.join(directory, text)) and os.access(path, os.R_OK):
+    def scan_data_file(self, path: str) -> None:
+        if os.path.isfile(path) and os.access(path, os.R_OK):
             with open(path, "rb") as file:
                 if file.read(2) in (b"\x80\2", b"\x80\3", b"\x80\4", b"\x80\5"):
                     self.scan_pickle(file.read(_MAX_PICKLE_SIZE))
+
+    def scan_constant(self, text: str, directory: str, can_be_root: bool) -> None:
+        self.scan_data_file(path := os.path.join(directory, text))
         for root in (path, os.path.join(directory, "..", text)) if can_be_root else ():
             if os.path.isdir(root) or root.endswith((".zip", ".whl")):
                 self.add_root(root)
@@ -377,7 +382,7 @@ class _ImportScanner:
         for text in dict.fromkeys(os.fsdecode(source).replace("'", '"').split('"')):
             if text and text.isprintable():
                 self.scan_constant(text, os.path.dirname(path), b"sys.path" in source)
-        if b"import_module" in source or b"__import__" in source:
+        if any(name in source for name in (b"import_module", b"__import__", b"exec(")):
             self.add_all_modules(self.roots, source)
         try:
             nodes: list[ast.AST] = [ast.parse(source)]
@@ -404,9 +409,9 @@ class _ImportScanner:
             self.package_names.update(list(dict(_find_module_files(name, sys.path)))[:1])
 
 
-def _scan_imports(source_paths: list[str], pickles: list[bytes],
+def _scan_imports(paths: list[str], pickles: list[bytes],
                   is_installed: abc.Callable[[bytes], bool]) -> tuple[list[bytes], list[str]]:
-    scanner = _ImportScanner(source_paths, pickles, is_installed)
+    scanner = _ImportScanner(paths, pickles, is_installed)
     return list(map(os.fsencode, scanner.own_paths)), sorted(scanner.package_names)
 
 

@@ -19,7 +19,7 @@ struct PythonScript {
   std::vector<std::string> expected_packages;
   // Only for the check before a run, which also expects each package that an import statement names.
   std::function<bool(const std::string& path)> is_installed;
-  // Also only for the check. It ends the observation, and returns the script and the other known source files.
+  // Also only for the check. It ends the observation, and returns the script and the declared and read files.
   std::function<std::vector<std::string>()> finish_observation;
   std::vector<std::string_view> parameter_files;  // Their contents, which can be pickles.
   std::string executable;                         // If it is empty, the interpreter for which the plugin was built.

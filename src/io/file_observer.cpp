@@ -89,6 +89,7 @@ constexpr auto kGuardedPathArguments = std::to_array<PathArgument>({
     {SYS_utimensat, kReplace, 1, 0},
     {SYS_mknodat, kReplace, 1, 0},
 });
+constexpr std::array kCreatingCalls{SYS_mkdir, SYS_mkdirat, SYS_symlink, SYS_symlinkat};
 constexpr std::array kSocketCalls{SYS_socket, SYS_bind, SYS_connect};
 
 std::vector<sock_filter> make_observer_filter(bool has_guard) {
@@ -211,7 +212,6 @@ class PathListener {
   }
 
   static bool is_change(const seccomp_notif& call, FileUse use, const char* path) {
-    constexpr std::array kCreatingCalls{SYS_mkdir, SYS_mkdirat, SYS_symlink, SYS_symlinkat};
     return is_write_use(use) || (std::ranges::count(kCreatingCalls, call.data.nr) > 0 && access(path, F_OK) != 0);
   }
 
@@ -293,22 +293,34 @@ class FileRedirector final : public PathListener {
 
  private:
   std::optional<int> handle_call(const PathCall& access) override {
-    const bool is_write = is_write_use(access.use);
-    const bool changes_content =
-        access.argument.open_flags_index >= 0 || access.call.data.nr == SYS_creat || access.use == kAppend;
-    if (is_write && changes_content && !unshare_file(access.path.data())) return -errno;
-    const auto entry = redirections_.find(normalize_in_place(access.path));
-    if (entry == redirections_.end() || entry->second.empty()) return std::nullopt;
-    const char* const target = entry->second.c_str();
     const seccomp_data& data = access.call.data;
+    const bool is_open = access.argument.open_flags_index >= 0 || data.nr == SYS_creat;
+    const bool changes_content = is_write_use(access.use) && (is_open || data.nr == SYS_truncate);
+    if (changes_content && !unshare_file(access.path.data())) return -errno;
+    const std::string_view path = normalize_in_place(access.path);
+    const auto entry = redirections_.find(path);
+    if (entry == redirections_.end() || entry->second.empty()) {
+      // Only the original directory will have the new entry.
+      const auto parent = redirections_.find(path.substr(0, path.rfind('/')));
+      const bool is_creation = is_write_use(access.use) || std::ranges::count(kCreatingCalls, data.nr) > 0;
+      if (is_creation && parent != redirections_.end()) parent->second.clear();
+      return std::nullopt;
+    }
+    const char* const target = entry->second.c_str();
+    if (changes_content && !unshare_file(target)) return -errno;
     const int next_index = access.argument.path_index + 1;
-    if (is_write) {
-      entry->second.clear();
-    } else if (access.use == kRead && access.argument.open_flags_index >= 0) {
+    const auto get_result = [](int status) { return status == 0 ? 0 : -errno; };
+    if (is_open && (access.open_flags & O_PATH) == 0) {  // The kernel passes no O_PATH descriptor to a process.
       return open_for_caller(access, target);
+    } else if (data.nr == SYS_truncate) {
+      return get_result(truncate(target, static_cast<off_t>(data.args[next_index])));
+    } else if (data.nr == SYS_unlink || (data.nr == SYS_unlinkat && data.args[next_index] == 0)) {
+      return get_result(unlink(target));
+    } else if (is_write_use(access.use)) {
+      entry->second.clear();
     } else if (data.nr == SYS_access || data.nr == SYS_faccessat || data.nr == SYS_faccessat2) {
-      if ((data.args[next_index] & W_OK) != 0) return std::nullopt;
-      return ::access(target, static_cast<int>(data.args[next_index])) == 0 ? 0 : -errno;
+      // A shared file is read-only until it is opened for writing.
+      return get_result(::access(target, static_cast<int>(data.args[next_index]) & ~W_OK));
     } else if (data.nr == SYS_stat || data.nr == SYS_lstat || data.nr == SYS_newfstatat) {
       struct stat status{};
       return stat(target, &status) == 0 ? write_memory(access.call, next_index, &status, sizeof(status)) : -errno;
@@ -346,7 +358,9 @@ class FileRedirector final : public PathListener {
   }
 
   static int open_for_caller(const PathCall& access, const char* target) {
-    const int descriptor = open(target, O_RDONLY | O_CLOEXEC);
+    const int flags =
+        access.call.data.nr == SYS_creat ? O_WRONLY | O_CREAT | O_TRUNC : static_cast<int>(access.open_flags);
+    const int descriptor = open(target, flags | O_CLOEXEC, 0666);
     if (descriptor < 0) return -errno;
     seccomp_notif_addfd request{.id = access.call.id,
                                 .flags = 0,
@@ -366,7 +380,7 @@ class FileRedirector final : public PathListener {
                                                                                                            : -EFAULT;
   }
 
-  FileRedirections redirections_;  // A target is cleared once its original is written.
+  FileRedirections redirections_;  // A target is cleared once its original is renamed.
   std::set<std::pair<dev_t, ino_t>> shared_inodes_;
 };
 

@@ -48,10 +48,10 @@ class AccessGuard {
   virtual void check_network_use(pid_t thread_id) const = 0;
 };
 
-// From now on, a read-only open, a stat or an access of a key uses its value instead, until a process writes, renames
-// or deletes the key. The hard links shared_paths are replaced by copies before they are opened for writing. It covers
-// the same threads as observe_file_accesses. Throws if the kernel refuses. `guard` may be null, and must never be
-// destroyed.
+// From now on, an open, stat, access, truncate or unlink of a key uses its value instead, until a process renames the
+// key, or another file to it, or changes another entry of a directory that is a key. The hard links shared_paths are
+// replaced by copies before they are opened for writing. It covers the same threads as observe_file_accesses. Throws if
+// the kernel refuses. `guard` may be null, and must never be destroyed.
 void redirect_files(FileRedirections redirections, const std::vector<Path>& shared_paths,
                     const AccessGuard* guard = nullptr);
 

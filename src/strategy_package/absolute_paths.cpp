@@ -11,13 +11,6 @@ namespace {
 
 constexpr std::size_t kMaxConfigurationFileSize = 1 << 20;
 
-// SQLite would combine the copy of such a database with the original's log and shared memory.
-bool uses_write_ahead_log(const Path& path, std::string_view content) {
-  constexpr std::size_t kWriteVersionOffset = 18;
-  return path.native().ends_with("-wal") || (content.starts_with("SQLite format 3") &&
-                                             content.size() > kWriteVersionOffset && content[kWriteVersionOffset] == 2);
-}
-
 // The code, the small data files and the parameters.
 class StrategyText {
  public:
@@ -59,19 +52,21 @@ void redirect_original_paths(const BuildArchive& archive, const StrategyConfig& 
   StrategyText text(archive, config);
   FileRedirections redirections;
   bool is_needed = false;
-  for (const auto& [path, content] : archive.files) {
-    if (path == archive.entry_path || is_elf_image(content) || archive.writable_paths.contains(path) ||
-        uses_write_ahead_log(path, content))
-      continue;
-    const Path copy_path = directory.get_copy_path(path);
-    redirections[path] = copy_path;
+  const auto add_path = [&](const Path& path) {
+    redirections[path] = directory.get_copy_path(path);
     is_needed = is_needed || can_name_original(archive, path, text);
     for (const auto& [link, target] : archive.links) {
       if (!is_within(path, target)) continue;
-      redirections[link.native() + path.native().substr(target.native().size())] = copy_path;
+      redirections[link.native() + path.native().substr(target.native().size())] = directory.get_copy_path(path);
       is_needed = is_needed || can_name_original(archive, is_code_path(path) ? path : link, text);
     }
+  };
+  for (const auto& [path, content] : archive.files) {
+    if (path != archive.entry_path && !is_elf_image(content)) add_path(path);
+    if (!content.starts_with("SQLite format 3")) continue;
+    for (const char* suffix : {"-journal", "-shm", "-wal"}) add_path(path.native() + suffix);
   }
+  std::ranges::for_each(archive.listed_directories, add_path);
   const std::vector<Path> shared_paths = directory.list_shared_data_files();
   if (is_needed || !shared_paths.empty()) return redirect_files(std::move(redirections), shared_paths, guard);
   if (guard != nullptr) redirect_files({}, {}, guard);

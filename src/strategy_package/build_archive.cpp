@@ -21,12 +21,13 @@ constexpr std::string_view kArchiveHeaderPrefix = "lomond build, version ";
 constexpr std::string_view kArchiveHeaderVersion1 = "lomond python build, version 1\n";
 
 // The keys of the sets that the hash does not cover. The last two are those of versions 2 to 5.
-constexpr std::array<std::pair<std::string_view, std::set<Path> BuildArchive::*>, 7> kPathSetKeys{{
+constexpr std::array<std::pair<std::string_view, std::set<Path> BuildArchive::*>, 8> kPathSetKeys{{
     {"placeholder", &BuildArchive::placeholders},
     {"empty_directory", &BuildArchive::directories},
     {"external", &BuildArchive::external_paths},
     {"writable", &BuildArchive::writable_paths},
     {"named_library", &BuildArchive::library_paths},
+    {"listed", &BuildArchive::listed_directories},
     {"omitted", &BuildArchive::placeholders},
     {"omitted_directory", &BuildArchive::directories},
 }};
@@ -156,7 +157,7 @@ std::string encode_build_archive(const BuildArchive& archive) {
     write_archive_entry(append_text, key, path.lexically_relative(directory).native());
   };
   if (!archive.working_directory.empty()) append_path("working_directory", archive.working_directory);
-  for (const auto& [key, member] : std::span(kPathSetKeys).first(5)) {
+  for (const auto& [key, member] : std::span(kPathSetKeys).first(6)) {
     for (const Path& path : archive.*member) append_path(key, path);
   }
   for (const auto& [path, target] : archive.links) {
@@ -179,7 +180,7 @@ BuildArchive decode_build_archive(std::string_view content, const Path& path) {
   for (int candidate = 2; candidate <= BuildArchive().version; ++candidate) {
     if (content.starts_with(fmt::format("{}{}\n", kArchiveHeaderPrefix, candidate))) version = candidate;
   }
-  if (version == 0) throw InputError("{} is not a build of format version 1 to 6", path.string());
+  if (version == 0) throw InputError("{} is not a build of format version 1 to 7", path.string());
   const ArchiveEntries entries = split_archive_entries(content.substr(content.find('\n') + 1), path);
   BuildArchive archive =
       version == 1 ? convert_archive_version_1(entries, path) : decode_archive_entries(entries, path, version);

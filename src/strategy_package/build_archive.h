@@ -28,14 +28,15 @@ struct BuildArchive {
   std::vector<Path> import_roots;          // The directories of PYTHONPATH that have some of the files.
   bool is_location_dependent = false;      // The code asks for its own path, and can thus reach the files beside it.
 
-  std::set<Path> placeholders;    // Files of which it has only the status.
-  std::set<Path> directories;     // Besides those that have other entries.
-  std::set<Path> external_paths;  // A process gets a symbolic link to the original.
-  std::set<Path> writable_paths;  // The files that the constructor opens for writing.
-  std::set<Path> library_paths;   // The libraries that other code finds by their name or original path.
+  std::set<Path> placeholders;        // Files of which it has only the status.
+  std::set<Path> directories;         // Besides those that have other entries.
+  std::set<Path> external_paths;      // A process gets a symbolic link to the original.
+  std::set<Path> writable_paths;      // The files that the constructor opens for writing.
+  std::set<Path> library_paths;       // The libraries that other code finds by their name or original path.
+  std::set<Path> listed_directories;  // Data directories that the constructor lists, of which it has every name.
   std::map<Path, FileStatus> statuses;
   Path working_directory;  // If it is empty, that of entry_path.
-  int version = 6;
+  int version = 7;
 
   bool has_file_within(const Path& directory) const;
 };

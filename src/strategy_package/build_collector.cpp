@@ -16,7 +16,8 @@ namespace {
 
 // A larger data file stays outside the build, so every machine must have it.
 constexpr std::size_t kMaxDataFileSize = 64 << 20;
-// The limit near code that is not location-dependent. Each of many scripts can read the file, and gets its own copy.
+// The limit for a file that only an absolute path reaches. Each of many scripts can read the file, and gets its own
+// copy.
 constexpr std::size_t kMaxAbsoluteFileSize = 8 << 20;
 // A placeholder has at most this size, unless the constructor has examined its file.
 constexpr std::int64_t kMaxPlaceholderSize = 1 << 20;
@@ -181,6 +182,13 @@ class BuildCollector {
            !is_in_hidden_directory(path) && (!is_hidden || code_directories_.contains(path.parent_path()));
   }
 
+  // A bundle contains the snapshot. Credentials are usually hidden, or readable only by their owner.
+  bool is_secret(const Path& path) const {
+    using enum std::filesystem::perms;
+    const bool is_private = (std::filesystem::status(path).permissions() & (group_read | others_read)) == none;
+    return !is_near_code(path) && (is_private || is_in_hidden_directory(path) || path.filename().native()[0] == '.');
+  }
+
   bool is_listed_by_import(const Path& directory) const {
     return is_python_ && !relative_paths_.contains(directory) &&
            (code_directories_.contains(directory) || has_trace_entry(trace_, kImportRoot, directory));
@@ -207,19 +215,34 @@ class BuildCollector {
     for (const Path& root : list_paths_of(kImportRoot)) {
       if (installed_files_.contains(root) && is_near(root) && has_path(root)) add_external_path(root);
     }
-    for (const Path& directory : list_paths_of(kListed)) {
-      if (!is_near(directory) && !is_listed_by_import(directory)) add_external_path(directory);
-    }
     const std::set<Path> outputs = list_paths_of(kChanged);
     archive_.writable_paths = list_paths_of(kWritable);
+    std::vector<Path> omitted_paths;
     for (const Path& path : list_paths_of(kRead)) {
       if (contents_.contains(path) || !read_file_signature(path)) continue;
-      const bool is_small = std::filesystem::file_size(path) <= kMaxDataFileSize && has_space_for(path);
-      // Code that is not location-dependent names it by an absolute path, at which only reads are redirected.
-      const bool is_input = is_near_code(path) && !outputs.contains(path) && !archive_.writable_paths.contains(path) &&
-                            std::filesystem::file_size(path) <= kMaxAbsoluteFileSize;
-      (is_near(path) || is_input) && is_small ? void(add_file(path)) : add_external_path(path);
+      const std::size_t size = std::filesystem::file_size(path);
+      if (path.native().ends_with("-wal")) {  // It is valid only together with its database, which precedes it.
+        const bool has_database = contents_.contains(path.native().substr(0, path.native().size() - 4));
+        has_database ? void(add_file(path)) : omitted_paths.push_back(path);
+      } else if (is_near(path) && size <= kMaxDataFileSize && has_space_for(path)) {
+        add_file(path);
+      } else if (size <= kMaxAbsoluteFileSize && has_space_for(path) && !outputs.contains(path) && !is_secret(path)) {
+        add_file(*absolute_files_.insert(path).first);
+      } else {
+        omitted_paths.push_back(path);
+      }
     }
+    for (const Path& directory : list_paths_of(kListed)) {
+      if (is_listed_by_import(directory)) continue;
+      const auto is_inside = [&](const Path& path) { return is_within(path, directory); };
+      if (archive_.has_file_within(directory) && std::ranges::none_of(code_paths_, is_inside) &&
+          std::ranges::none_of(outputs, is_inside) && list_paths(directory).size() <= kMaxNamedEntryCount) {
+        archive_.listed_directories.insert(directory);
+      } else if (!is_near(directory)) {
+        add_external_path(directory);
+      }
+    }
+    for (const Path& path : omitted_paths) add_external_path(path);
     std::erase_if(archive_.writable_paths, [&](const Path& path) { return !contents_.contains(path); });
   }
 
@@ -258,8 +281,14 @@ class BuildCollector {
       if (is_near(directory) && !is_listed_by_import(directory) && !is_run_directory(directory))
         neighbours.add_entries(directory);
     }
+    for (const Path& directory : archive_.listed_directories) {
+      for (const Path& path : list_paths(directory)) neighbours.add_path(path);
+    }
     if (archive_.is_location_dependent) {
-      for (const auto& [path, content] : archive_.files) directories.push_back(path.parent_path());
+      for (const auto& [path, content] : archive_.files) {
+        if (!absolute_files_.contains(path) && !path.native().ends_with("-wal"))
+          directories.push_back(path.parent_path());
+      }
       for (const Path& directory : code_directories_) {
         if (directory.parent_path().has_filename()) neighbours.add_entries(directory.parent_path(), true);
       }
@@ -288,10 +317,9 @@ class BuildCollector {
     if (!archive_.has_file_within(target) && !archive_.placeholders.contains(target) &&
         !archive_.directories.contains(target) && !archive_.external_paths.contains(target))
       return;
-    const bool has_code = std::ranges::any_of(code_paths_, [&](const Path& path) { return is_within(path, target); });
     if (is_within(archive_.entry_path.parent_path(), target) && !is_near(link)) return;
     const bool is_relative = !archive_.working_directory.empty() && is_within(link, working_directory_);
-    if (!has_code && !is_near(link) && !is_near_code(link) && !is_relative) return;
+    if (!archive_.has_file_within(target) && !is_near(link) && !is_near_code(link) && !is_relative) return;
     archive_.links[link] = target;
     for (std::set<Path>* paths : {&archive_.placeholders, &archive_.directories})
       std::erase_if(*paths, [&](const Path& other) { return is_within(other, link); });
@@ -332,6 +360,7 @@ class BuildCollector {
   std::set<Path> relative_paths_ = list_paths_of(kRelative);
   std::set<Path> code_directories_;
   std::set<Path> near_directories_;
+  std::set<Path> absolute_files_;      // The data files that are not near the code.
   std::set<Path> relative_constants_;  // The existing paths that constants name from the working directory.
   std::vector<Path> incomplete_directories_;
   std::map<Path, std::string> contents_;

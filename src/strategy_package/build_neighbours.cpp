@@ -9,8 +9,6 @@
 namespace lomond {
 namespace {
 
-// Every process of the strategy creates these entries.
-constexpr std::size_t kMaxNamedEntryCount = 1000;
 constexpr std::size_t kMaxOtherEntryCount = 200;
 
 }  // namespace

@@ -6,6 +6,9 @@
 
 namespace lomond {
 
+// Every process of the strategy creates these entries.
+inline constexpr std::size_t kMaxNamedEntryCount = 1000;
+
 void add_file_status(BuildArchive& archive, const Path& path);
 
 class NeighbourCollector {

@@ -215,7 +215,6 @@ class ProcessBuild {
       std::vector<Path> paths = options.declared_paths;
       const LoadTrace trace = finish_observation(entry_path_, options.trace_descriptor);
       std::ranges::move(list_trace_paths(trace, TraceKind::kRead), std::back_inserter(paths));
-      std::erase_if(paths, [](const Path& path) { return path.extension() != ".py"; });
       paths.insert(paths.begin(), entry_path_);
       return std::vector<std::string>(paths.begin(), paths.end());
     };

@@ -17,7 +17,7 @@ def tape(tmp_path_factory):
 def write_files(directory, files):
     for name, text in files.items():
         (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).write_text(text)
+        (directory / name).write_bytes(text if isinstance(text, bytes) else text.encode())
 
 
 def make_script(imports, expression):
@@ -72,6 +72,10 @@ IMPORT_FORMS = {
                    "get_size()", {"../desk/b.py": "X = 7"}),
     "pickled": ("import pickle\nMODEL = pickle.loads(b'cmodel\\nModel\\n.')", "MODEL.X",
                 {"model.py": "class Model: X = 7"}),
+    "pickle_file": ("import os, pickle\nPATH = os.path.join(os.path.dirname(__file__), 'data', 'a')\n"
+                    "CONTENT = open(PATH, 'rb').read()", "pickle.loads(CONTENT).X",
+                    {"model.py": "class Model: X = 7", "data/a": b"\x80\2cmodel\nModel\n."}),
+    "executed": ("", "exec('import a', globals()) or a.X", {"a.py": "X = 7"}),
     "by_path": ("import runpy\nX = runpy.run_path(__file__.replace('subject.py', 'a.py'))['X']", "X",
                 {"a.py": "X = 7"}),
     "data": ("import pathlib\nPATHS = list(pathlib.Path(__file__).parent.glob('data/*.txt'))\n"
@@ -128,6 +132,16 @@ def test_archive_of_version_1_keeps_the_precedence_of_the_standard_library(tmp_p
     run_program("replay", f"{output_directory}:sim", "--strategy", "a", "--library", tmp_path / "old.pybuild")
 
 
+def test_archive_of_version_6_replays(tmp_path, tape):
+    write_strategy(tmp_path / "a", 7)
+    output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest")
+    entries = [("directory", "/desk"), ("placeholder", "notes"), ("entry", "subject.py"), ("file", "sizes.py"),
+               ("content", "X = 7"), ("file", "subject.py"), ("content", make_script("import sizes", "sizes.X"))]
+    (tmp_path / "old.pybuild").write_text(
+        "lomond build, version 6\n" + "".join(f"{key} {len(value)}\n{value}\n" for key, value in entries))
+    run_program("replay", f"{output_directory}:sim", "--strategy", "a", "--library", tmp_path / "old.pybuild")
+
+
 def test_bundle_has_the_modules_and_replays_another_version_of_them(tmp_path, tape):
     write_strategy(tmp_path / "a", 1)
     output_directory = run_spec(tmp_path, tape, make_entries("a"))
@@ -149,7 +163,7 @@ def test_traceback_shows_the_archived_source_of_a_module(tmp_path, tape):
     assert "sizing.py" in summary and "return 100 // 0" in summary and "sizing.get_size()" in summary
 
 
-@pytest.mark.parametrize("old, new, expected", [("version 6", "version 9", "version 1"), ("SIZE = 1", "", "damaged")])
+@pytest.mark.parametrize("old, new, expected", [("version 7", "version 9", "version 1"), ("SIZE = 1", "", "damaged")])
 def test_invalid_archived_build_is_refused(tmp_path, tape, old, new, expected):
     write_strategy(tmp_path / "a", 1)
     output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest")

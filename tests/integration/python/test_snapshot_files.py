@@ -50,7 +50,7 @@ def test_absolute_path_gives_the_snapshot_after_an_edit(tmp_path, small_tape, mo
 
 
 def test_edit_during_a_run_does_not_reach_a_declared_absolute_path(tmp_path, small_tape):
-    """A process that wrote the file itself would read its own write, so the first one replaces the directory."""
+    """A write of the file itself would be private, so the first process replaces the directory."""
     script = make_script(f"""import os
 def get_size():
     os.system('cd {tmp_path} && mkdir once && mv data old && mv update data')
@@ -61,10 +61,95 @@ def get_size():
     assert [row["value"] for row in export_rows(run, "live", "outputs")] == [7]
 
 
-def test_process_reads_what_it_has_written_to_an_absolute_path(tmp_path, small_tape):
-    project = write_subject(tmp_path, f"PATH = pathlib.Path('{tmp_path}/home/a/lot')\nPATH.read_text()",
-                            "PATH.write_text('8') * int(PATH.read_text())", {"lot": "7"})
-    assert read_signals(run_backtest(tmp_path, small_tape)) == {"a": 8} and (project / "lot").read_text() == "8"
+@pytest.mark.parametrize("name", ["home/a/lot", "data/lot"], ids=["near", "distant"])
+@pytest.mark.parametrize("statement", ["PATH.write_text('8')", "(PATH.unlink(), PATH.write_text('8'))[1]",
+                                       "int(not os.system(f'echo 8 > {PATH}'))"])
+def test_write_to_an_absolute_path_is_private(tmp_path, small_tape, name, statement):
+    write_files(tmp_path, {name: "7"})
+    write_subject(tmp_path, f"PATH = pathlib.Path('{tmp_path / name}')\nassert PATH.read_text() == '7'",
+                  f"{statement} * int(PATH.read_text())")
+    for _ in range(2):
+        run = run_spec(tmp_path, small_tape, SPEC)
+        assert read_signals(run) == {"a": 8} and read_verdicts(run) == IDENTICAL
+    assert (tmp_path / name).read_text() == "7"
+    assert [int(path.read_text()) for path in run.glob("work/**/lot")] == [8] * 3
+
+
+DATABASE_WRITER = """import sqlite3
+DATABASE = sqlite3.connect('{path}', isolation_level=None)
+X = DATABASE.execute('select sum(lot) from lots').fetchone()[0]
+def get_size():
+    DATABASE.execute('insert into lots values (100)')
+    return X + sqlite3.connect('{path}').execute('select sum(lot) from lots').fetchone()[0]"""
+
+
+@pytest.mark.parametrize("name", ["home/a/lots.db", "data/lots.db"], ids=["near", "distant"])
+@pytest.mark.parametrize("journal_mode", ["delete", "wal"])
+@pytest.mark.parametrize("location", ["", "NAME = __file__\n"], ids=["plain", "location_dependent"])
+def test_database_at_an_absolute_path_is_private(tmp_path, small_tape, name, journal_mode, location):
+    path = tmp_path / name
+    write_files(tmp_path, {"home/a/subject.py": make_script(location + DATABASE_WRITER.format(path=path), "get_size()"),
+                           name: ""})
+    with closing(sqlite3.connect(path, isolation_level=None)) as editor:
+        editor.executescript(f"pragma journal_mode = {journal_mode}; create table lots(lot);"
+                             "insert into lots values (7);")
+        for _ in range(2):
+            run = run_spec(tmp_path, small_tape, SPEC)
+            assert read_signals(run) == {"a": 114} and read_verdicts(run) == IDENTICAL
+        assert editor.execute("select * from lots").fetchall() == [(7,)]
+        editor.execute("update lots set lot = 8")
+        run_program("replay", f"{run}:sim", "--strategy", "a")
+        run_spec(tmp_path, small_tape, SPEC, expected_status=2)
+    shutil.rmtree(tmp_path / "data", ignore_errors=True)
+    replay_without_originals(run)
+
+
+@pytest.mark.parametrize("name, mode", [("keys/token", 0o600), (".keys/token", 0o644), ("keys/.token", 0o644)])
+def test_distant_secret_stays_outside_the_snapshot(tmp_path, small_tape, name, mode):
+    write_files(tmp_path, {name: "password"})
+    (tmp_path / name).chmod(mode)
+    write_subject(tmp_path, f"X = len(open('{tmp_path / name}').read())", "X")
+    run = run_backtest(tmp_path, small_tape)
+    assert read_signals(run) == {"a": 8}
+    assert not [path for path in run.rglob("*") if path.is_file() and b"password" in path.read_bytes()]
+
+
+def test_distant_directory_keeps_the_entries_that_the_constructor_did_not_read(tmp_path, small_tape):
+    write_files(tmp_path, {"data/first": "5", "data/second": ""})
+    write_subject(tmp_path, "PATHS = sorted((DIRECTORY / '../../data').iterdir())\nX = int(PATHS[0].read_text())",
+                  "X + len(PATHS)")
+    assert read_signals(run_backtest(tmp_path, small_tape)) == {"a": 7}
+
+
+@pytest.mark.parametrize("directory", ["data/v1", "data/latest", "home/a/data"])
+def test_listing_at_an_absolute_path_gives_the_snapshot(tmp_path, small_tape, directory):
+    files = {"first.csv": "2", "second.csv": "2", "notes": "", ".hidden": ""}
+    for name in ("data/v1", "home/a/data"):
+        write_files(tmp_path / name, files)
+    (tmp_path / "data/latest").symlink_to("v1")
+    write_subject(tmp_path, f"PATH = pathlib.Path('{tmp_path / directory}')\n"
+                  "X = sum(int(path.read_text()) for path in PATH.glob('*.csv'))", "X + len(os.listdir(PATH)) - 1")
+    run = run_backtest(tmp_path, small_tape)
+    assert read_signals(run) == {"a": 7}
+    write_files(tmp_path / directory, {"third.csv": "9"})
+    run_program("replay", f"{run}:sim", "--strategy", "a")
+    run_backtest(tmp_path, small_tape, expected_status=2)
+    shutil.rmtree(tmp_path / "data")
+    replay_without_originals(run)
+
+
+def test_listing_at_an_absolute_path_has_the_file_that_the_process_created(tmp_path, small_tape):
+    write_files(tmp_path, {"data/first": "4"})
+    write_subject(tmp_path, f"PATH = pathlib.Path('{tmp_path}/data')\nX = int(next(PATH.iterdir()).read_text())",
+                  "X + (PATH / 'new').write_text('.') + len(os.listdir(PATH))")
+    assert read_signals(run_backtest(tmp_path, small_tape)) == {"a": 7}
+
+
+def test_counter_outside_the_snapshot_is_a_divergence(tmp_path, small_tape):
+    write_files(tmp_path, {"counter": ""})
+    write_subject(tmp_path, f"import fcntl\nwith open('{tmp_path}/counter', 'r+') as file:\n"
+                  "    fcntl.flock(file, fcntl.LOCK_EX)\n    X = len(file.read()) * file.write('.')", "X")
+    assert "strategy" in read_verdicts(run_spec(tmp_path, small_tape, SPEC, expected_status=1))["a"]
 
 
 LATE_READER = OPTIONAL_READER + """

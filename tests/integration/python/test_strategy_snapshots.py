@@ -263,9 +263,10 @@ def test_edit_during_a_run_reaches_no_process(tmp_path, small_tape):
 def get_size():
     if open('/proc/self/comm').read() == 'lomond-live\\n' and not os.path.exists('{tmp_path}/killed'):
         open('{tmp_path}/killed', 'w').close()
-        pathlib.Path('{tmp_path}/home/a/lot').write_text('8')
+        pathlib.Path('{tmp_path}/editor').write_text('8')
         os.kill(os.getpid(), 9)
     return int(FILE.read())""", "get_size()", {"lot": "7"})
+    (tmp_path / "editor").hardlink_to(project / "lot")  # The strategy's write to the file's own path would be private.
     run = run_spec(tmp_path, small_tape, SPEC)
     assert (project / "lot").read_text() == "8" and read_verdicts(run) == IDENTICAL
     assert [row["value"] for row in export_rows(run, "live", "outputs")] == [7] and read_outputs(run) == {}
