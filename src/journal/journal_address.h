@@ -17,8 +17,6 @@ struct JournalAddress {
   std::size_t home_group_count = 0;
   // Optional. Whether replica n % 3 of group n / 3 is on the client's machine, in a cluster of several.
   std::function<bool(std::size_t replica_number)> is_local;
-  // Optional. Whether the group may have lost commits in this launch.
-  std::function<bool(std::size_t group_index)> is_rebuilt;
   // Optional, for a client without writers. After a stop request, each wait throws Error.
   std::stop_token stop_token;
 };

@@ -57,7 +57,8 @@ class RecordSink {
   // Counts the records of earlier writers too.
   virtual std::uint64_t get_record_count() const = 0;
   virtual bool is_sealed() const = 0;
-  // Whether the stream ends in a group that has been rebuilt, so that it may lack commits of an earlier writer.
+  // Whether the stream may lack commits of an earlier writer, which has not confirmed them since a rebuild of their
+  // group.
   virtual bool may_have_lost_records() const { return false; }
 };
 

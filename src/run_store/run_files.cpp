@@ -22,7 +22,7 @@ constexpr std::string_view kBuildPattern = R"([^/]*-[0-9a-f]{16}(\.\w+)?)";
 constexpr std::string_view kReplicaPattern =
     R"((journal(\.partial)?|old-disks)/(local|journal-\d+(\.(abandoned-)?\d+)?))";
 constexpr std::string_view kReplicaFilePattern =
-    R"(segments|wal-[01]|log-sizes|manifest|salvage|lock|unrecovered|lost-files|damaged-log|shutdown|)"
+    R"(segments|wal-[01]|log-sizes|manifest|salvage|lock|unrecovered|lost-files|damaged-log|rebuild|shutdown|)"
     R"(identity-v\d-run-[0-9a-f]{16}-group-\d+)";
 
 struct RunFilePatterns {

@@ -66,6 +66,8 @@ void Session::open_stream() {
     sink_->append_record(record);
     sink_->wait_for_commit();
   }
+  // The stream may reach the staged record's index again, with other records before it.
+  if (sink_->may_have_lost_records()) setup_.staged_record->clear_records();
 }
 
 // It restores no checkpoint, so that a defect in on_load cannot change a session that was running well.
@@ -149,6 +151,8 @@ void Session::start_or_recover(SliceSource& slices) {
     recover_entries(reader);
     ++get_counter("sessions_recovered");
   }
+  if (may_have_lost_records && setup_.header.config.clock == ClockMode::kWall)
+    throw HaltError(HaltCause::kWorkerFailure, "{}", kLostRecordsReason);
   if (is_stale || (may_have_lost_records && input_count_ < recomputed_from_event_.value_or(UINT64_MAX))) {
     recomputed_from_event_ = std::min(input_count_, recomputed_from_event_.value_or(UINT64_MAX));
     append_checkpoint(checkpoint);

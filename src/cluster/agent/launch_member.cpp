@@ -124,7 +124,8 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
   if (is_stopping_) return;
   for (const Suspension& suspension : configuration.suspensions)
     supervisor_.suspend_strategy(suspension.strategy_index);
-  for (const std::uint32_t group_index : configuration.rebuilt_groups) supervisor_.mark_group_rebuilt(group_index);
+  if (!configuration.rebuilt_groups.empty())
+    supervisor_.record_rebuild(configuration.nodes[count_replicas(plan_.setup)].rebuild_version != 0);
 
   std::set<NodeIndex> bound_nodes;
   for (const NodeProgress* node : ledger_.list_nodes()) {
@@ -185,11 +186,8 @@ void LaunchMember::prepare_replica_directory(const NodeSpec& spec, const NodeAss
     if (node.has_served) record_served_replica(directory_, spec.name);
     if (node.scope == ReplicaScope::kSeparateMachines && !has_replica_served(directory_, spec.name))
       create_empty_replica(directory);
-    // Such a directory has not lost its files, which would make the group refuse to recover.
-    if (node.accepts_lost_commits && !std::filesystem::exists(directory)) {
-      create_empty_replica(directory);
-      mark_replica_unrecovered(directory);
-    }
+    if (node.accepts_lost_commits && !std::filesystem::exists(directory))
+      create_rebuilt_replica(directory, node.move_number);
   } catch (const std::exception& error) {
     log_error("{}", error.what());  // The replica fails on such a disk too.
   }

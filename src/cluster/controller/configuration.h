@@ -26,6 +26,7 @@ using MachineIncarnation = std::uint64_t;
 struct StreamLayout {
   std::uint32_t sequencer_group_count = 0;  // The sequencer and the coordinator write to the first groups.
   std::vector<std::array<std::uint32_t, kSessionPathNames.size()>> first_groups;  // By strategy and path.
+  bool is_recomputable = true;  // All records follow from the tape and the seed.
 };
 
 // What is constant during a launch, except that machines are appended.
@@ -34,11 +35,12 @@ struct LaunchSetup {
   std::vector<NodeSpec> topology;
   ControlTimeouts timeouts;
   bool is_local = false;
-  std::optional<StreamLayout> recomputable_streams;  // Set if all of them follow from the tape and the seed.
-  bool has_virtual_clock = true;                     // Only then can a session pause without changing its results.
+  std::optional<StreamLayout> streams;  // Without it, no group is rebuilt.
+  bool has_virtual_clock = true;        // Only then can a session pause without changing its results.
   bool has_multicast_feed = false;
   ControlSettings settings;
 
+  bool can_recompute() const { return streams && streams->is_recomputable; }
   // Returns whether two replicas on these machines are no quorum.
   bool are_colocated(MachineIndex first, MachineIndex second) const {
     return !is_local && is_same_machine(machines, first, second);
@@ -90,6 +92,10 @@ struct NodeAssignment {
   bool accepts_lost_commits = false;  // Of a replica: it recovers even if its peers may lack some.
   AssignmentNumber move_number = 0;   // Of a replica: under this assignment, it uses no directory that it finds.
   std::vector<SessionAssignment> departed_sessions;  // Of a host: it has handed them over, or never got them.
+  AssignmentNumber rebuild_version = 0;  // It kept running when this version rebuilt a group that it may write to.
+
+  // Its writers confirm their commits, but the streams that it has sealed have none.
+  bool may_lack_seals() const { return rebuild_version > number; }
 };
 
 enum class MovePhase : std::uint8_t {
@@ -157,7 +163,7 @@ struct Configuration {
   std::vector<Annotation> incidents;  // The first kMaxIncidentCount.
   ControlCounters counters;
   std::vector<Suspension> suspensions;
-  std::vector<GroupVisit> visited_groups;     // Sorted. Only with LaunchSetup::recomputable_streams.
+  std::vector<GroupVisit> visited_groups;     // Sorted. Only with LaunchSetup::streams.
   std::vector<std::uint32_t> rebuilt_groups;  // Their streams may have lost commits.
 
   const NodeSpec& get_spec(const LaunchSetup& setup, NodeIndex index) const {

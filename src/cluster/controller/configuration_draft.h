@@ -16,6 +16,7 @@ class ConfigurationDraft : public Configuration {
   NodeIndex find_first_node(Role role) const;
   // Returns the latest report about the node's current assignment, or one with assignment 0.
   const NodeHealth& get_health(NodeIndex index) const;
+  bool is_done(NodeIndex index) const { return get_health(index).is_done && !nodes[index].may_lack_seals(); }
   // Returns the machine's nodes, except replicas.
   std::vector<NodeIndex> list_stateless_nodes(MachineIndex machine) const;
   std::vector<SessionAssignment> list_sessions(NodeIndex host) const {

@@ -32,7 +32,7 @@ void detect_end(ConfigurationDraft& draft) {
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
     if (draft.nodes[index].machine == kNoMachine) continue;
     const NodeSpec& spec = draft.get_spec(index);
-    const bool is_done = draft.get_health(index).is_done;
+    const bool is_done = draft.is_done(index);
     // The coordinator reports the seals of the sequencer's streams.
     if (spec.role == Role::kSequencer || spec.role == Role::kCoordinator) draft.is_tape_journalled |= is_done;
     if (spec.role == Role::kJournal)

@@ -45,10 +45,10 @@ void rebuild_groups(ConfigurationDraft& draft, const LaunchRequest& request) {
   std::set<std::uint32_t> group_indices;
   for (const NodeIndex replica : request.abandoned_replicas) {
     if (std::ranges::none_of(get_peers(replica), may_lack_commits)) continue;
-    draft.nodes[replica].accepts_lost_commits = true;
+    accept_lost_commits(draft, replica);
     group_indices.insert(replica / kGroupSize);
   }
-  for (const std::uint32_t group_index : group_indices) recompute_group(draft, group_index, kNoMachine);
+  for (const std::uint32_t group_index : group_indices) restart_group_users(draft, group_index, kNoMachine, false);
 }
 
 }  // namespace
@@ -76,8 +76,7 @@ std::set<NodeIndex> find_abandoned_replicas(const LaunchSetup& setup, const std:
                      suggest_or_list_names(name, known_names));
   }
   // A cluster file without most of the replicas' machines is probably the wrong one.
-  if (setup.recomputable_streams &&
-      2 * std::ranges::count(stored->machines, kNoMachine) <= std::ssize(stored->machines))
+  if (setup.can_recompute() && 2 * std::ranges::count(stored->machines, kNoMachine) <= std::ssize(stored->machines))
     return replicas;
   for (const NodeIndex replica : replicas) {
     for (const NodeIndex peer : get_peers(replica)) {
@@ -111,8 +110,8 @@ std::string explain_missing_replicas(const LaunchSetup& setup, const LaunchReque
   }
   std::string remedy = ", or repeat the command with --abandon-disk " + get_machine_name(replica);
   if (!obstacle.empty()) {
-    remedy = setup.recomputable_streams ? remedy + " and the other missing machines, which recomputes their records"
-                                        : ". Abandoning its disk could lose commits, because " + obstacle;
+    remedy = setup.can_recompute() ? remedy + " and the other missing machines, which recomputes their records"
+                                   : ". Abandoning its disk could lose commits, because " + obstacle;
   }
   return fmt::format(
       "the run cannot resume without {}, which has not joined. Check its disk, its secret and that `lomond node` runs, "
@@ -139,7 +138,7 @@ Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchReq
     if (!request.stored) place_new_replica(draft, replica, request.unwritable_machines);
     if (request.abandoned_replicas.contains(replica)) abandon_disk(draft, replica);
   }
-  if (setup.recomputable_streams) rebuild_groups(draft, request);
+  if (setup.can_recompute()) rebuild_groups(draft, request);
   evacuate_machines(draft);
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
     const Role role = draft.get_spec(index).role;

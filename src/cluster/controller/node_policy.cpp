@@ -39,8 +39,7 @@ namespace {
 bool has_ended(const ConfigurationDraft& draft, NodeIndex index) {
   const NodeSpec& spec = draft.get_spec(index);
   if (spec.role == Role::kCoordinator) return false;
-  return spec.role == Role::kSequencer ? draft.is_tape_journalled
-                                       : draft.get_health(index).is_done && !spec.holds_window;
+  return spec.role == Role::kSequencer ? draft.is_tape_journalled : draft.is_done(index) && !spec.holds_window;
 }
 
 // `loads` is by machine, and empty until its first use.

@@ -19,6 +19,8 @@ constexpr LaunchNumber kMinorityLaunchInterval = 16;
 bool must_store_placement(const LaunchSetup& setup, const Configuration& configuration, MachineIndex machine) {
   const bool is_unchanged =
       configuration.placement_version % kAssignmentsPerLaunch == 0 && configuration.unrecovered_replicas.empty();
+  // Two abandoned disks that return would be a quorum for a launch or a reader that reaches no other machine.
+  if (!configuration.rebuilt_groups.empty()) return true;
   return !is_unchanged && std::ranges::count(configuration.get_placement(setup).machines, machine) > 0;
 }
 

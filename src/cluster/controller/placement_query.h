@@ -18,6 +18,7 @@ struct StoredLaunch {
 };
 
 // Returns whether the machine has a replica, and the placement is not merely that of the previous launch.
+// After a rebuild, every machine stores it.
 bool must_store_placement(const LaunchSetup& setup, const Configuration& configuration, MachineIndex machine);
 
 struct PlacementQuery {

@@ -6,7 +6,7 @@ namespace lomond {
 namespace {
 
 std::uint32_t get_first_group(const ConfigurationDraft& draft, SessionAssignment session) {
-  return draft.setup.recomputable_streams->first_groups[session.strategy_index][static_cast<std::size_t>(session.path)];
+  return draft.setup.streams->first_groups[session.strategy_index][static_cast<std::size_t>(session.path)];
 }
 
 // Only this launch's moves are known.
@@ -16,30 +16,58 @@ bool may_use_group(const ConfigurationDraft& draft, SessionAssignment session, s
                                     GroupVisit{session.strategy_index, session.path, group_index});
 }
 
-void restart_feed_nodes(ConfigurationDraft& draft) {
+bool needs_engine_window(const LaunchSetup& setup) { return setup.has_multicast_feed || !setup.has_virtual_clock; }
+
+// The coordinator's window may move back, to slices that the engines have dropped and the hosts have passed.
+void restart_coordinator(ConfigurationDraft& draft) {
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    const Role role = draft.get_spec(index).role;
+    const bool follows_window = role == Role::kEngine || role == Role::kGateway ||
+                                (role == Role::kHost && draft.get_spec(index).path == SessionPath::kLive);
+    if ((role == Role::kCoordinator || (follows_window && needs_engine_window(draft.setup))) &&
+        draft.nodes[index].machine != kNoMachine)
+      draft.assign_node(index, draft.nodes[index].machine);
+    if (role == Role::kCoordinator) draft.nodes[index].rebuild_version = 0;
+  }
+}
+
+bool is_running(const ConfigurationDraft& draft, NodeIndex index) {
+  return draft.get_health(index).state == NodeState::kReady && draft.view.is_responsive(draft.nodes[index].machine);
+}
+
+void restart_writer(ConfigurationDraft& draft, NodeIndex index, MachineIndex default_machine, bool can_confirm) {
+  const MachineIndex machine = draft.nodes[index].machine;
+  if (can_confirm && machine != kNoMachine) {
+    draft.nodes[index].rebuild_version = draft.version;
+  } else {
+    draft.assign_node(index, machine == kNoMachine ? default_machine : machine);
+  }
+}
+
+// One of the two nodes must check the feed's seals again. Only the coordinator can do so without the tape.
+void restart_feed_nodes(ConfigurationDraft& draft, bool has_survivor) {
   draft.is_tape_journalled = false;
   const auto can_sequence = [](const MachineSpec& machine) { return machine.has_role(Role::kSequencer); };
   const auto tape_machine = std::ranges::find_if(draft.setup.machines, can_sequence) - draft.setup.machines.begin();
-  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
-    const Role role = draft.get_spec(index).role;
-    const MachineIndex machine = draft.nodes[index].machine;
-    if (role == Role::kSequencer || role == Role::kCoordinator)
-      draft.assign_node(index, machine == kNoMachine ? static_cast<MachineIndex>(tape_machine) : machine);
-    // The coordinator's window may move back, to slices that the engines have dropped and the hosts have passed.
-    const bool follows_window = role == Role::kEngine || role == Role::kGateway ||
-                                (role == Role::kHost && draft.get_spec(index).path == SessionPath::kLive);
-    if (draft.setup.has_multicast_feed && follows_window && machine != kNoMachine) draft.assign_node(index, machine);
+  const NodeIndex sequencer = draft.find_first_node(Role::kSequencer);
+  const NodeIndex coordinator = draft.find_first_node(Role::kCoordinator);
+  if (has_survivor && needs_engine_window(draft.setup) && is_running(draft, coordinator) &&
+      is_running(draft, sequencer)) {
+    draft.nodes[coordinator].rebuild_version = draft.version;
+  } else {
+    restart_coordinator(draft);
   }
+  restart_writer(draft, sequencer, static_cast<MachineIndex>(tape_machine), has_survivor);
 }
 
 }  // namespace
 
-std::optional<StreamLayout> find_recomputable_streams(const RunRecord& record) {
+StreamLayout make_stream_layout(const RunRecord& record) {
   const RunSpec& spec = record.spec;
-  if (record.kind != RunKind::kParity || spec.clock == ClockMode::kWall) return std::nullopt;
   // Imported predictions are in the groups of their sessions.
   const ClusterShape& shape = spec.cluster;
   StreamLayout layout{shape.prediction_directory.empty() ? shape.count_shared_groups() : shape.journal_groups};
+  layout.is_recomputable = record.kind == RunKind::kParity && spec.clock != ClockMode::kWall;
   const StreamGroups groups = shape.get_stream_groups();
   for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
     auto& first_groups = layout.first_groups.emplace_back();
@@ -50,7 +78,7 @@ std::optional<StreamLayout> find_recomputable_streams(const RunRecord& record) {
 }
 
 void record_visited_groups(ConfigurationDraft& draft) {
-  if (!draft.setup.recomputable_streams) return;
+  if (!draft.setup.streams) return;
   std::vector<std::pair<std::uint64_t, std::uint32_t>> local_groups;
   // Machines that share an address have the same local groups.
   const auto get_site = [&](NodeIndex index) {
@@ -77,10 +105,11 @@ void record_visited_groups(ConfigurationDraft& draft) {
   visits.erase(std::ranges::unique(visits).begin(), visits.end());
 }
 
-void recompute_group(ConfigurationDraft& draft, std::uint32_t group_index, MachineIndex lost_machine) {
-  const bool has_feed = group_index < draft.setup.recomputable_streams->sequencer_group_count;
+void restart_group_users(ConfigurationDraft& draft, std::uint32_t group_index, MachineIndex lost_machine,
+                         bool has_survivor) {
+  const bool has_feed = group_index < draft.setup.streams->sequencer_group_count;
   while (!draft.moves.empty()) draft.end_move(draft.moves.back().successor);
-  if (has_feed) restart_feed_nodes(draft);
+  if (has_feed) restart_feed_nodes(draft, has_survivor);
   // By session: its running host, or else the last one that it had.
   std::map<std::pair<std::uint32_t, SessionPath>, NodeIndex> hosts;
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
@@ -91,14 +120,29 @@ void recompute_group(ConfigurationDraft& draft, std::uint32_t group_index, Machi
       if (draft.nodes[index].machine != kNoMachine || draft.nodes[host].machine == kNoMachine) host = index;
     }
   }
-  for (const auto& [session, index] : hosts) {
-    const MachineIndex machine = draft.nodes[index].machine;
-    draft.assign_node(index, machine == kNoMachine ? lost_machine : machine);
+  for (const auto& [key, index] : hosts) {
+    const auto [strategy_index, path] = key;
+    const bool may_have_read =
+        !has_dependent_steps(path) && may_use_group(draft, {get_original_path(path), strategy_index}, group_index);
+    restart_writer(draft, index, lost_machine, has_survivor && !may_have_read);
   }
   draft.rebuilt_groups.push_back(group_index);
   draft.add_incident(
       fmt::format("journal group {} may have lost commits, so its sessions{} continue from the remaining records",
                   group_index, has_feed ? " and the sequencer" : ""));
+}
+
+void restart_finished_writers(ConfigurationDraft& draft) {
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    const NodeAssignment& node = draft.nodes[index];
+    if (node.rebuild_version == 0) continue;
+    if (draft.get_spec(index).role == Role::kCoordinator) {
+      // Its predecessor may not have confirmed the last window.
+      if (!node.may_lack_seals()) restart_coordinator(draft);
+    } else if (node.may_lack_seals() && draft.get_health(index).is_done) {
+      draft.assign_node(index, node.machine);
+    }
+  }
 }
 
 }  // namespace lomond

@@ -50,7 +50,7 @@ bool needs_other_machine(const ConfigurationDraft& draft, NodeIndex replica) {
     if (!is_replica_serving(draft, peer) && node.scope != ReplicaScope::kSeparateMachines) return false;
     is_colocated |= draft.setup.are_colocated(draft.nodes[peer].machine, node.machine);
   }
-  return health.has_failed() || health.disk_wait >= draft.setup.timeouts.get_loss_timeout() ||
+  return health.has_failed() || health.disk_wait >= draft.setup.timeouts.get_silence_timeout() ||
          (is_colocated && health.state == NodeState::kReady);
 }
 
@@ -126,18 +126,36 @@ bool is_disk_lost(const ConfigurationDraft& draft, NodeIndex replica) {
          (draft.get_health(replica).has_failed() && draft.nodes[replica].failed_machines.size() < 2);
 }
 
+// Returns whether a peer has every commit of the group, except those that the other two made while it lagged.
+bool has_surviving_peer(const ConfigurationDraft& draft, NodeIndex replica) {
+  return std::ranges::any_of(get_peers(replica), [&](NodeIndex peer) {
+    return is_replica_serving(draft, peer) && has_recovered(draft, peer);
+  });
+}
+
+// Beside a survivor, a rebuild loses at most the last commits of writers that are gone too. Where those follow from the
+// tape, that costs less than any wait.
+bool is_disk_given_up(const ConfigurationDraft& draft, NodeIndex replica) {
+  return is_disk_lost(draft, replica) ||
+         (is_replica_silent(draft, replica) && draft.setup.can_recompute() && has_surviving_peer(draft, replica));
+}
+
 // Replaces the lost disks of a group that may lack commits without them. Returns true if it has, or if it must wait
 // until a silent peer answers or is lost too.
 bool rebuild_group(ConfigurationDraft& draft, NodeIndex lost_replica, bool is_recovery_blocked) {
-  if (!draft.setup.recomputable_streams) return false;
+  const bool has_survivor = has_surviving_peer(draft, lost_replica);
+  const bool can_recompute = draft.setup.can_recompute();
+  if (!can_recompute && !(draft.setup.streams && has_survivor && is_replica_lost(draft, lost_replica))) return false;
   std::vector<NodeIndex> replaced_replicas{lost_replica};
   bool needs_lost_disk = false;
   for (const NodeIndex peer : get_peers(lost_replica)) {
-    if (!is_replica_lost(draft, peer) && !draft.view.is_responsive(draft.nodes[peer].machine)) return true;
-    if (is_disk_lost(draft, peer)) replaced_replicas.push_back(peer);
+    const bool is_given_up = can_recompute ? is_disk_given_up(draft, peer) : is_replica_lost(draft, peer);
+    if (!is_given_up && !draft.view.is_responsive(draft.nodes[peer].machine)) return true;
+    if (is_given_up) replaced_replicas.push_back(peer);
     // A peer that restarts cannot recover without the lost one.
-    needs_lost_disk |=
-        find_disk_problem(draft, peer) != nullptr || (is_recovery_blocked && is_replica_recovering(draft, peer));
+    needs_lost_disk |= is_given_up || !has_recovered(draft, peer) ||
+                       (can_recompute && (find_disk_problem(draft, peer) != nullptr ||
+                                          (is_recovery_blocked && is_replica_recovering(draft, peer))));
   }
   if (!needs_lost_disk) return false;
   ConfigurationDraft trial = draft;
@@ -148,9 +166,9 @@ bool rebuild_group(ConfigurationDraft& draft, NodeIndex lost_replica, bool is_re
     const std::optional<MachineIndex> target = find_replica_target(trial, replica);
     if (!target) return false;
     move_replica(trial, replica, *target);
-    trial.nodes[replica].accepts_lost_commits = true;
+    accept_lost_commits(trial, replica);
   }
-  recompute_group(trial, lost_replica / kGroupSize, lost_machine);
+  restart_group_users(trial, lost_replica / kGroupSize, lost_machine, has_survivor);
   static_cast<Configuration&>(draft) = static_cast<const Configuration&>(trial);
   return true;
 }
@@ -196,13 +214,18 @@ void move_replica(ConfigurationDraft& draft, NodeIndex replica, MachineIndex tar
   draft.assign_node(replica, target);
   // The target may have a copy from before a rebuild, with commits that differ from the group's. The rebuilds of
   // earlier launches are unknown.
-  if (draft.setup.recomputable_streams &&
+  if (draft.setup.streams &&
       (get_launch_number(draft.version) > 1 || std::ranges::count(draft.rebuilt_groups, replica / kGroupSize) > 0))
     draft.nodes[replica].move_number = draft.version;
   if (has_recovered(draft, replica)) draft.unrecovered_replicas.push_back(replica);
   draft.placement_version = draft.version;
   draft.add_incident(fmt::format("{} starts on {} without its former disk", draft.get_spec(replica).name,
                                  draft.get_machine_name(replica)));
+}
+
+void accept_lost_commits(ConfigurationDraft& draft, NodeIndex replica) {
+  draft.nodes[replica].accepts_lost_commits = true;
+  draft.nodes[replica].move_number = draft.version;
 }
 
 bool try_moving_replica(ConfigurationDraft& draft, NodeIndex replica) {
@@ -230,7 +253,7 @@ std::optional<NodeIndex> find_peer_without_placement(const ConfigurationDraft& d
 
 bool is_group_unreachable(const ConfigurationDraft& draft, NodeIndex replica) {
   const auto is_unreachable = [&](NodeIndex index) { return !draft.view.is_responsive(draft.nodes[index].machine); };
-  return draft.setup.recomputable_streams && is_unreachable(replica) &&
+  return draft.setup.can_recompute() && is_unreachable(replica) &&
          std::ranges::all_of(get_peers(replica), is_unreachable);
 }
 
@@ -246,9 +269,15 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
     draft.nodes[replica].accepts_lost_commits = false;
     if (std::erase(draft.unrecovered_replicas, replica) > 0) draft.placement_version = draft.version;
   }
+  // Groups with one copy or none choose their machines first.
+  std::vector<bool> is_rebuilding(count_replicas(draft.setup));
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
-    if (needs_other_machine(draft, replica) && try_moving_replica(draft, replica)) continue;
-    if (is_disk_lost(draft, replica) && rebuild_group(draft, replica, is_replica_lost(draft, replica))) continue;
+    is_rebuilding[replica] =
+        is_disk_given_up(draft, replica) && rebuild_group(draft, replica, is_replica_silent(draft, replica));
+  }
+  restart_finished_writers(draft);
+  for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
+    if (is_rebuilding[replica] || (needs_other_machine(draft, replica) && try_moving_replica(draft, replica))) continue;
     move_before_disk_is_full(draft, replica);
     if (is_replica_lost(draft, replica) || draft.get_health(replica).has_failed()) check_peers(draft, replica);
     if (find_replica_outage(draft, replica) != nullptr) check_blocked_peers(draft, replica);

@@ -13,6 +13,8 @@ bool is_replica_recovering(const ConfigurationDraft& draft, NodeIndex replica);
 std::optional<MachineIndex> find_replica_target(const ConfigurationDraft& draft, NodeIndex replica);
 // Abandons the replica's disk. Each of its commits is then only certain to be on one of the two peers.
 void move_replica(ConfigurationDraft& draft, NodeIndex replica, MachineIndex target);
+// For a replica that has just moved: it starts empty, and recovers even if its peers may lack commits.
+void accept_lost_commits(ConfigurationDraft& draft, NodeIndex replica);
 // Calls move_replica if there is a target and both peers are ready, or the group is new. Returns whether it did.
 bool try_moving_replica(ConfigurationDraft& draft, NodeIndex replica);
 // For a replica that has moved and not recovered, returns a peer whose machine has not flushed the placement. The

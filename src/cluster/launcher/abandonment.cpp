@@ -59,7 +59,7 @@ std::set<NodeIndex> check_remaining_disks(const RunArchive& archive, const Launc
     const auto [replica, peer] = pairs[index];
     if (!checks[index].damage && !checks[index].is_unrecovered) continue;
     damaged_replicas.insert(peer);
-    if (setup.recomputable_streams) continue;
+    if (setup.can_recompute()) continue;
     throw InputError(
         "abandoning the disk of {0} could lose commits, because {1} on {2} has not recovered from it: {3}. Restore "
         "the disk of {0} and resume with it",

@@ -162,9 +162,7 @@ class ClusterDeployment final : public Deployment {
   }
 
   // Whether the launch can do without any missing machines, because their records follow from the tape.
-  bool can_recompute() const {
-    return plan_.setup.recomputable_streams && query_.can_abandon_missing_disks(is_relaunch_);
-  }
+  bool can_recompute() const { return plan_.setup.can_recompute() && query_.can_abandon_missing_disks(is_relaunch_); }
 
   // The layout has waited for the machines already. Only a machine with a replica is worth a second wait.
   bool is_query_complete() {
@@ -321,7 +319,7 @@ class ClusterDeployment final : public Deployment {
     const Timestamp now = get_monotonic_time();
     controller_silence_ += std::min(now - std::exchange(check_time_, now), kControlTickInterval);
     // Without the voters, nobody moves the sessions of lost machines. A restart changes no result in virtual time.
-    const bool is_urgent = plan_.setup.recomputable_streams &&
+    const bool is_urgent = plan_.setup.can_recompute() &&
                            !get_configuration().is_quorum(std::bind_front(&ClusterDeployment::is_answering, this));
     const Duration timeout = std::max(is_urgent ? 0 : get_timeouts().failure, 2 * get_timeouts().get_silence_timeout());
     if (get_configuration().phase != RunPhase::kRunning || controller_silence_ < timeout) return;

@@ -68,7 +68,7 @@ Deployment::Deployment(Arguments arguments) : arguments_(std::move(arguments)) {
                      layout.topology,
                      {record.spec.cluster.failure_timeout},
                      record.cluster_file.empty(),
-                     record.cluster_file.empty() ? std::nullopt : find_recomputable_streams(record),
+                     record.cluster_file.empty() ? std::nullopt : std::optional(make_stream_layout(record)),
                      record.spec.clock == ClockMode::kVirtual,
                      !record.spec.cluster.is_unicast},
            .planned_machines = layout.placement,

@@ -52,9 +52,6 @@ JournalAddress ClusterDirectory::get_journal_address() const {
   address.is_local = [&is_colocated = node_table_.get_data<NodeTable>()->is_colocated](std::size_t replica_number) {
     return is_colocated[replica_number].load();
   };
-  address.is_rebuilt = [&is_rebuilt = node_table_.get_data<NodeTable>()->is_rebuilt](std::size_t group_index) {
-    return is_rebuilt[group_index].load();
-  };
   return address;
 }
 

@@ -22,7 +22,8 @@ struct NodeTable {
   std::array<InjectedFaults, kMaxNodeCount> faults;
   std::array<WriterAssignment, kMaxNodeCount> assignments;  // Of this machine's nodes. Constant while the node runs.
   std::array<std::atomic<bool>, kMaxStrategyCount> is_suspended;
-  std::array<std::atomic<bool>, kMaxNodeCount / kGroupSize> is_rebuilt;  // By journal group.
+  std::atomic<bool> has_rebuilt_group;
+  std::atomic<bool> needs_last_window;  // The coordinator's subscribers have outlived a rebuild of its group.
   std::array<std::atomic<bool>, kMaxNodeCount> is_colocated;  // With this machine; see LaunchSetup::are_colocated.
   // Nodes write only these.
   TaskTable tasks;
@@ -58,6 +59,8 @@ class ClusterDirectory {
     return node_table_.get_data<NodeTable>()->is_suspended.at(strategy_index);
   }
   bool is_node_colocated(NodeIndex index) const { return node_table_.get_data<NodeTable>()->is_colocated.at(index); }
+  bool has_rebuilt_group() const { return node_table_.get_data<NodeTable>()->has_rebuilt_group; }
+  bool needs_last_window() const { return node_table_.get_data<NodeTable>()->needs_last_window; }
   const SecretKey& get_key() const { return key_; }
   const ClusterShape& get_shape() const { return shape_; }
 

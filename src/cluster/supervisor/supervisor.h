@@ -31,7 +31,10 @@ class Supervisor final : public Machine {
   void remove_node(NodeIndex index);
   void inject_fault(const InjectFault& fault);
   void suspend_strategy(std::uint32_t strategy_index) { context_.node_table.is_suspended.at(strategy_index) = true; }
-  void mark_group_rebuilt(std::uint32_t group_index) { context_.node_table.is_rebuilt.at(group_index) = true; }
+  void record_rebuild(bool needs_last_window) {
+    context_.node_table.has_rebuilt_group = true;
+    context_.node_table.needs_last_window = needs_last_window;
+  }
   void set_tape_time(Timestamp tape_time) { context_.tape_time = tape_time; }
   // Replicas first move their logs to segments. NodesStopped follows.
   void stop_nodes();

@@ -20,9 +20,10 @@ ChainWriter::ChainWriter(GroupRouter& router, std::string stream, bool is_bulk, 
   use_writer(open_extent(stream_, epoch_number));
 }
 
-std::unique_ptr<StreamWriter> ChainWriter::open_extent(const std::string& extent, std::uint64_t epoch_number) {
+std::unique_ptr<StreamWriter> ChainWriter::open_extent(const std::string& extent, std::uint64_t epoch_number,
+                                                       StreamWriter::Owner owner) {
   return std::make_unique<StreamWriter>(router_.get_client(router_.find_group(extent)), extent, is_bulk_, epoch_number,
-                                        StreamWriter::Owner::kWriter);
+                                        owner);
 }
 
 void ChainWriter::use_writer(std::unique_ptr<StreamWriter> writer) {
@@ -35,7 +36,8 @@ StreamWriter::Status ChainWriter::get_status() const {
   StreamWriter::Status status = writer_->get_status();
   if (status.record_count == 0) status.digest = earlier_digest_;
   status.record_count += cursor_.first_index;
-  status.may_have_lost_records = router_.is_rebuilt(group_index_);
+  // The writer of an extent confirms it, and its first record proves the link to it.
+  status.may_have_lost_records |= is_link_unconfirmed_ && writer_->get_adopted_length() == 0;
   return status;
 }
 
@@ -60,7 +62,9 @@ void ChainWriter::follow_link() {
   earlier_digest_ = get_status().digest;
   cursor_.follow_link(link, writer_->get_record_count());
   std::optional<Move> move = std::exchange(move_, std::nullopt);
-  if (!move || move->link != link) return use_writer(open_extent(cursor_.extent, writer_->get_epoch_number()));
+  const bool is_own_link = move && move->link == link;
+  is_link_unconfirmed_ = !is_own_link && writer_->get_status().may_have_lost_records;
+  if (!is_own_link) return use_writer(open_extent(cursor_.extent, writer_->get_epoch_number()));
   ++get_counter("journal_stream_moves");
   use_writer(std::move(move->writer));
 }
@@ -86,7 +90,9 @@ void ChainWriter::advance_move() {
     const std::optional<std::size_t> group_index = select_group(local_groups);
     if (!group_index) return;
     const Seal link = make_link(*group_index, get_group().random.draw_bits());
-    move_ = {link, open_extent(get_linked_extent(stream_, link), writer_->get_epoch_number()), now + kMoveTimeout};
+    move_ = {link,
+             open_extent(get_linked_extent(stream_, link), writer_->get_epoch_number(), StreamWriter::Owner::kCreator),
+             now + kMoveTimeout};
     next_move_time_ = now + std::exchange(move_interval_, std::min(2 * move_interval_, kMaxMoveInterval));
   }
 }

@@ -17,7 +17,6 @@ class GroupRouter {
   virtual GroupClient& get_client(std::size_t group_index) = 0;
   // Returns the groups that have a replica on this machine. The result is valid until the next call.
   virtual std::span<const std::size_t> list_local_groups() = 0;
-  virtual bool is_rebuilt(std::size_t /*group_index*/) const { return false; }
 };
 
 // The members that StreamWriter has too mean the same, for the whole stream.
@@ -60,7 +59,8 @@ class ChainWriter {
     Timestamp deadline;
   };
 
-  std::unique_ptr<StreamWriter> open_extent(const std::string& extent, std::uint64_t epoch_number);
+  std::unique_ptr<StreamWriter> open_extent(const std::string& extent, std::uint64_t epoch_number,
+                                            StreamWriter::Owner owner = StreamWriter::Owner::kWriter);
   void use_writer(std::unique_ptr<StreamWriter> writer);
   void handle_commit(RecordBatch records);
   void follow_link();
@@ -74,6 +74,7 @@ class ChainWriter {
   ExtentCursor cursor_;
   std::size_t group_index_ = 0;
   std::uint64_t earlier_digest_ = 0;
+  bool is_link_unconfirmed_ = false;  // A rebuild may have revived it after another writer had replaced it.
   std::unique_ptr<StreamWriter> writer_;
   std::unique_ptr<StreamWriter> previous_writer_;  // It cannot be destroyed during its own commit handler.
   std::function<void(const RecordBatch&)> on_commit_;

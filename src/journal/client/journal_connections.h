@@ -68,9 +68,6 @@ class JournalConnections final : public GroupRouter {
   GroupClient& get_client(std::size_t group_index) override { return get_group(group_index).client; }
   std::size_t find_group(const std::string& extent) const override { return stream_groups_.find_group(extent); }
   std::span<const std::size_t> list_local_groups() override;
-  bool is_rebuilt(std::size_t group_index) const override {
-    return address_.is_rebuilt && address_.is_rebuilt(group_index);
-  }
   // Handles replies and deadlines, and waits for them until `deadline` at most.
   void run_loop(Timestamp deadline);
   // Must follow the last run_loop before the thread does other work.

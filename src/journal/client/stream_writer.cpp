@@ -26,9 +26,10 @@ void StreamWriter::Status::check_phase(const std::string& stream) const {
 StreamWriter::StreamWriter(GroupClient& group, std::string stream, bool is_bulk, std::uint64_t epoch_number,
                            Owner owner)
     : ClientSession(group),
-      epoch_{epoch_number, group.random.draw_bits() << 1 | (owner == Owner::kWriter ? 1 : 0)},
+      epoch_{epoch_number, group.random.draw_bits() << 1 | (owner == Owner::kReader ? 0 : 1)},
       stream_(std::move(stream)),
-      is_bulk_(is_bulk) {
+      is_bulk_(is_bulk),
+      owner_(owner) {
   for (ReplicaProgress& replica : replicas_) replica.unsent_link.writer = replica.unflushed_link.writer = this;
   group_.writers_[session_id_] = this;
   advance_state();
@@ -114,6 +115,12 @@ void StreamWriter::handle_state(int replica_index, const StateReply& reply) {
   // A writer outbids readers and earlier writers. If it also outbid later writers, two could compete forever.
   const bool can_retry =
       is_writer_epoch(fence_epoch) ? phase_ == Phase::kFencing && !reply.is_preempted : phase_ != Phase::kWriting;
+  rebuilds_.last = std::max(rebuilds_.last, reply.rebuilds.last);
+  // One replica that has a confirmation proves it. One that lacks this writer's gets it again.
+  rebuilds_.confirmed = phase_ < Phase::kWriting ? std::max(rebuilds_.confirmed, reply.rebuilds.confirmed)
+                                                 : std::min(rebuilds_.confirmed, reply.rebuilds.confirmed);
+  replicas_[replica_index].rebuild_number = reply.rebuilds.last;
+  if (phase_ < Phase::kWriting) may_have_lost_records_ = owner_ != Owner::kCreator && rebuilds_.is_unconfirmed();
   if (reply.is_lost) {
     log_ = reply.state;
     stop_writing(Phase::kLost);
@@ -153,6 +160,7 @@ void StreamWriter::advance_state() {
   group_.visit_quorums([this](int first_index, int second_index) {
     if (phase_ == Phase::kFencing) adopt_log(first_index, second_index);
   });
+  if (rebuilds_.last > 0) check_rebuilt_group();
   commit_flushed_prefix();
   if (phase_ < Phase::kWriting && link_deadline_ != kNever && group_.poll_deadline(link_deadline_)) {
     ++get_counter("journal_links_without_quorum");
@@ -185,6 +193,7 @@ void StreamWriter::adopt_log(int first_index, int second_index) {
   log_ = adopted_log_;
   retained_length_ = log_.commit_length = log_.get_length();
   records_ = RecordQueue(log_.record_count, log_.digest);
+  adoption_rebuild_number_ = std::max(replicas_[first_index].rebuild_number, replicas_[second_index].rebuild_number);
   phase_ = Phase::kAdopting;
   // The only replica that has the end of this log may fail, and another quorum must then choose again.
   adoption_deadline_ = log_.get_length() == 0 ? kNever : group_.environment.get_time() + adoption_timeout_;
@@ -195,6 +204,43 @@ void StreamWriter::commit_flushed_prefix() {
     const auto length = std::min(replicas_[first_index].flushed_length, replicas_[second_index].flushed_length);
     if (length) commit_prefix(*length);
   });
+  if (rebuilds_.is_unconfirmed()) confirm_commits();
+}
+
+// Only a rebuild leaves a quorum without a commit. The writer then gives way to one that starts from what is left.
+void StreamWriter::check_rebuilt_group() {
+  if (phase_ == Phase::kAdopting && adoption_rebuild_number_ < rebuilds_.last)
+    return restart_takeover(epoch_.number + 1);
+  group_.visit_quorums([this](int first_index, int second_index) {
+    const std::optional<StreamState>& first = fenced_logs_[first_index];
+    const std::optional<StreamState>& second = fenced_logs_[second_index];
+    if (phase_ != Phase::kWriting || !first || !second ||
+        std::max(first->get_position(), second->get_position()) >=
+            std::min(replicas_[first_index].released_position, replicas_[second_index].released_position))
+      return;
+    ++get_counter("journal_writers_with_lost_commits");
+    stop_writing(Phase::kFenced);
+  });
+}
+
+// A replica that has reported the rebuild forms no quorum with an abandoned one.
+void StreamWriter::confirm_commits() {
+  if (phase_ != Phase::kWriting || owner_ == Owner::kReader ||
+      (may_have_lost_records_ && !is_bug_planted("confirm_unconfirmed_log")))
+    return;
+  bool is_on_quorum = is_bug_planted("confirm_without_quorum");
+  group_.visit_quorums([&](int first_index, int second_index) {
+    const ReplicaProgress& first = replicas_[first_index];
+    const ReplicaProgress& second = replicas_[second_index];
+    is_on_quorum |= std::max(first.rebuild_number, second.rebuild_number) == rebuilds_.last &&
+                    std::min(first.flushed_length, second.flushed_length) >= log_.commit_length;
+  });
+  if (!is_on_quorum) return;
+  adoption_rebuild_number_ = rebuilds_.confirmed = rebuilds_.last;
+  ++get_counter("journal_confirmed_extents");
+  for (int index = 0; index < kReplicaCount; ++index) {
+    if (group_.is_available(index)) group_.environment.send_request(index, ConfirmRequest{session_id_, rebuilds_.last});
+  }
 }
 
 void StreamWriter::commit_prefix(std::uint64_t length) {
@@ -226,11 +272,12 @@ void StreamWriter::send_requests(int replica_index) {
   ClientEnvironment& environment = group_.environment;
   ReplicaProgress& replica = replicas_[replica_index];
   if (!std::exchange(replica.is_fence_sent, true)) {
+    replica.released_position = phase_ == Phase::kWriting ? LogPosition{epoch_, retained_length_} : LogPosition{};
     environment.send_request(replica_index, FenceRequest{session_id_, stream_, is_bulk_, epoch_});
   }
   if (phase_ == Phase::kFencing) return;
   if (!std::exchange(replica.is_adoption_sent, true)) {
-    environment.send_request(replica_index, AdoptRequest{session_id_, adopted_log_});
+    environment.send_request(replica_index, AdoptRequest{session_id_, adopted_log_, adoption_rebuild_number_});
   }
   queue_appends(replica_index);
 }

@@ -31,8 +31,9 @@ class StreamWriter final : public ClientSession {
     void check_phase(const std::string& stream) const;
   };
 
-  // A reader only settles an abandoned takeover, and yields to any other owner.
-  enum class Owner : std::uint8_t { kReader, kWriter };
+  // A reader only settles an abandoned takeover, and yields to any other owner. A creator writes an extent that has had
+  // no writer.
+  enum class Owner : std::uint8_t { kReader, kWriter, kCreator };
 
   // A writer raises epoch_number if it is too low.
   StreamWriter(GroupClient& group, std::string stream, bool is_bulk, std::uint64_t epoch_number, Owner owner);
@@ -51,6 +52,7 @@ class StreamWriter final : public ClientSession {
   const std::string& get_stream() const { return stream_; }
   std::uint64_t get_record_count() const { return log_.record_count; }
   std::uint64_t get_commit_length() const { return log_.commit_length; }
+  std::uint64_t get_adopted_length() const { return adopted_log_.get_length(); }
   GroupClient& get_group() const { return group_; }
   std::uint64_t get_epoch_number() const { return epoch_.number; }
   Seal get_seal() const { return log_.seal; }
@@ -60,7 +62,12 @@ class StreamWriter final : public ClientSession {
   bool is_on_all_replicas() const;
   std::size_t get_uncommitted_size() const { return uncommitted_size_; }
   Status get_status() const {
-    return {log_.record_count, records_.get_end_digest(), phase_, log_.seal == kFinalSeal, is_superseded_};
+    return {log_.record_count,
+            records_.get_end_digest(),
+            phase_,
+            log_.seal == kFinalSeal,
+            is_superseded_,
+            may_have_lost_records_ && adopted_log_.seal != kFinalSeal};
   }
 
  private:
@@ -70,6 +77,8 @@ class StreamWriter final : public ClientSession {
     bool is_fence_sent = false;
     bool is_adoption_sent = false;
     std::uint64_t sent_length = 0;
+    LogPosition released_position;     // It was committed, and no longer retained, when the fence was sent.
+    std::uint64_t rebuild_number = 0;  // The last that it has reported.
     std::optional<std::uint64_t> flushed_length;
     WriterLink unsent_link;
     WriterLink unflushed_link;
@@ -89,6 +98,8 @@ class StreamWriter final : public ClientSession {
   void adopt_log(int first_index, int second_index);
   void commit_prefix(std::uint64_t length);
   void commit_flushed_prefix();
+  void check_rebuilt_group();
+  void confirm_commits();
   void release_records();
   void check_writable() const;
   void set_uncommitted_size(std::size_t size);
@@ -107,7 +118,11 @@ class StreamWriter final : public ClientSession {
 
   std::string stream_;
   bool is_bulk_;
+  const Owner owner_;
   bool is_superseded_ = false;
+  RebuildNumbers rebuilds_;
+  std::uint64_t adoption_rebuild_number_ = 0;  // Since this rebuild, a quorum has had the adopted log.
+  bool may_have_lost_records_ = false;         // Constant once the takeover is complete.
   std::array<std::optional<StreamState>, kReplicaCount> fenced_logs_;
   StreamState adopted_log_;
   Duration adoption_timeout_ = 100 * kMillisecond;

@@ -1,5 +1,7 @@
 #include "journal/directory/directory_server.h"
 
+#include "journal/rebuild_markers.h"
+
 namespace lomond {
 
 using namespace journal;
@@ -33,12 +35,15 @@ void DirectoryServer::handle_frame(ChannelServer::ChannelId channel_id, ByteSpan
 DirectoryReply DirectoryServer::answer_request(const DirectoryRequest& request) {
   if (const auto* query = std::get_if<CopyStateRequest>(&request)) {
     const StreamLog& log = logs_[query->stream];
-    return CopyStateReply{(log.state.is_seal_committed() ? log : reload_log(query->stream)).state,
-                          replica_.scanner.is_shut_down(), replica_.is_final, replica_.shutdown_incarnations};
+    const StreamState& state = (log.state.is_seal_committed() ? log : reload_log(query->stream)).state;
+    return CopyStateReply{state, replica_.scanner.is_shut_down(),
+                          replica_.is_final && (state.is_sealed() || !replica_.is_unconfirmed(query->stream)),
+                          replica_.shutdown_incarnations};
   }
   if (const auto* listing = std::get_if<StreamNamesRequest>(&request)) {
     scan_replica();
     StreamNamesReply reply{replica_.scanner.list_streams()};
+    std::erase_if(reply.names, is_marker);
     if (const auto& prefix = listing->excluded_prefix)
       std::erase_if(reply.names, [&](const std::string& name) { return name.starts_with(*prefix); });
     return reply;

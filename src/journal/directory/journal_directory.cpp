@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "journal/directory/replica_markers.h"
+#include "journal/rebuild_markers.h"
 #include "journal/storage/file_disk.h"
 
 namespace lomond::journal {
@@ -92,6 +93,11 @@ StreamLog ReplicaDirectory::load_stream(const std::string& stream) const {
   return disk ? scanner.load_stream(*disk, stream) : StreamLog(stream);
 }
 
+bool ReplicaDirectory::is_unconfirmed(const std::string& extent) const {
+  const std::uint64_t number = load_stream(std::string(kRebuildMarker)).state.fence_epoch.number;
+  return number > 0 && load_stream(get_confirmation_marker(extent)).state.fence_epoch.number < number;
+}
+
 RecordBuffer ReplicaDirectory::read_records(const StreamLog& log, std::uint64_t first_index,
                                             std::size_t max_size) const {
   if (!disk) throw Error("{}", failure);
@@ -168,7 +174,8 @@ StreamCopies::StreamCopies(const ReplicaGroup& group, const std::string& stream)
   prefix_ = prove_commits(states);
   std::vector<FinalCopy> final_copies;
   for (std::size_t index = 0; index < group.size(); ++index) {
-    if (group[index].is_final && index != foreign_copy_index_)
+    if (group[index].is_final && index != foreign_copy_index_ && !prefix_.is_sealed() &&
+        !group[index].is_unconfirmed(stream))
       final_copies.push_back({*states[index], group[index].shutdown_incarnations});
   }
   is_end_proven_ = journal::is_end_proven(prefix_, final_copies, group.size());

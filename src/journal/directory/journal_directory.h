@@ -37,6 +37,8 @@ struct ReplicaDirectory {
   bool is_still_shut_down() const;
   // Throws InputError for an unknown format version.
   void scan_files();
+  // Returns whether a rebuild of the group may have lost commits of the extent.
+  bool is_unconfirmed(const std::string& extent) const;
   StreamLog load_stream(const std::string& stream) const;
   // Returns the committed records of `log` from first_index to the end of the block that reaches max_size bytes. Throws
   // Error if the copy lacks that record or is damaged.

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <sstream>
+
 #include "base/clock.h"
 #include "base/codec.h"
 #include "base/hash.h"
@@ -16,6 +18,7 @@ namespace {
 constexpr std::string_view kUnrecoveredMarker = "unrecovered";
 constexpr std::string_view kLostFilesMarker = "lost-files";
 constexpr std::string_view kDamagedLogMarker = "damaged-log";
+constexpr std::string_view kRebuildFile = "rebuild";
 constexpr std::string_view kShutdownMarker = "shutdown";
 // The content of a marker that a restore ends by overwriting the identity file, which has this text meanwhile.
 constexpr std::string_view kMarkerText = "This replica has not recovered from a loss of data.\n";
@@ -87,6 +90,24 @@ void create_empty_replica(const Path& directory) {
     open_file(directory / journal::kFileNames[file], O_WRONLY | O_CREAT);
 }
 
+// Until its logs exist, the directory counts as one that has lost its files.
+void create_rebuilt_replica(const Path& directory, std::uint64_t rebuild_number) {
+  std::filesystem::create_directories(directory);
+  replace_file_durably(directory / kRebuildFile, fmt::format("1 {}\n", rebuild_number));
+  create_empty_replica(directory);
+  mark_replica_unrecovered(directory);
+}
+
+std::uint64_t read_rebuild_number(const Path& directory) {
+  const Path path = directory / kRebuildFile;
+  if (!std::filesystem::exists(path)) return 0;
+  std::istringstream content(read_file(path));
+  std::uint64_t version = 0;
+  std::uint64_t number = 0;
+  if (!(content >> version >> number) || version != 1) throw Error("{} is damaged", path.string());
+  return number;
+}
+
 void rename_abandoned_replica(const Path& directory) {
   if (!std::filesystem::exists(std::filesystem::symlink_status(directory))) return;
   const Path new_path = fmt::format("{}.abandoned-{}", directory.string(), get_monotonic_time());
@@ -126,7 +147,7 @@ void mark_replica_unrecovered(const Path& directory, bool has_damaged_log) {
 }
 
 void mark_replica_recovered(const Path& directory) {
-  for (const std::string_view marker : {kLostFilesMarker, kDamagedLogMarker, kUnrecoveredMarker})
+  for (const std::string_view marker : {kLostFilesMarker, kDamagedLogMarker, kUnrecoveredMarker, kRebuildFile})
     remove_marker(directory, marker);
   set_identity_text(directory, kIdentityFileText);
 }

@@ -9,6 +9,11 @@ namespace lomond {
 
 // Gives a replica of a new group a directory that holds no record and is not unrecovered.
 void create_empty_replica(const Path& directory);
+// Gives a replica of a rebuilt group an empty directory. It has not lost its files, which would make the group refuse
+// to recover, and has rebuild_number until it has recovered.
+void create_rebuilt_replica(const Path& directory, std::uint64_t rebuild_number);
+// Returns 0 if the directory has none.
+std::uint64_t read_rebuild_number(const Path& directory);
 // Keeps the files of `directory`, if it exists, under a name that no replica or reader uses.
 void rename_abandoned_replica(const Path& directory);
 

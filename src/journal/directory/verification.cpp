@@ -7,6 +7,7 @@
 #include "journal/directory/directory_store.h"
 #include "journal/directory/journal_directory.h"
 #include "journal/directory/remote_directory_store.h"
+#include "journal/rebuild_markers.h"
 
 namespace lomond {
 namespace {
@@ -143,6 +144,7 @@ GroupVerification verify_group(ReplicaGroup& group) {
   for (const ReplicaDirectory& replica : group) {
     for (std::string& name : replica.scanner.list_streams()) names.insert(std::move(name));
   }
+  std::erase_if(names, is_marker);
   const std::vector<std::string> streams(names.begin(), names.end());
   GroupVerification result{std::vector<FileCheck>(group.size()), std::vector<StreamVerification>(streams.size())};
   // The scans of whole files are the longest tasks, so they start first.

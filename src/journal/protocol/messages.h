@@ -4,6 +4,7 @@
 #include <array>
 #include <variant>
 
+#include "journal/rebuild_markers.h"
 #include "journal/record_batch.h"
 #include "journal/stream_state.h"
 
@@ -14,7 +15,7 @@ using SessionId = std::uint64_t;
 // The latest incarnation of each replica that the sender knows. Each start of a replica is a new incarnation.
 using Incarnations = std::array<std::uint64_t, kReplicaCount>;
 
-inline constexpr std::uint32_t kProtocolVersion = 7;
+inline constexpr std::uint32_t kProtocolVersion = 8;
 
 // A client's first request. It sends no other before the ViewReply.
 struct HelloRequest {
@@ -33,6 +34,13 @@ struct FenceRequest {
 struct AdoptRequest {
   SessionId session_id;
   StreamState log;
+  std::uint64_t rebuild_number = 0;  // The last that the quorum has reported.
+};
+
+// Since that rebuild of the group, a quorum has flushed every commit of the writer.
+struct ConfirmRequest {
+  SessionId session_id;
+  std::uint64_t rebuild_number;
 };
 
 struct Append {
@@ -79,6 +87,7 @@ struct CloseRequest {
 struct SubscribeRequest {
   std::uint8_t replica_index;
   std::uint64_t incarnation;
+  std::uint64_t rebuild_number = 0;  // See FileLoss.
 };
 
 // From a peer whose log is behind. Answered by a TransferReply that starts at the end of the common prefix.
@@ -88,7 +97,7 @@ struct TransferRequest {
 };
 
 using Request = std::variant<HelloRequest, FenceRequest, AdoptRequest, RoundRequest, QueryRequest, ReadRequest,
-                             CloseRequest, SubscribeRequest, TransferRequest>;
+                             CloseRequest, SubscribeRequest, TransferRequest, ConfirmRequest>;
 
 // Sent once the replica serves, and whenever it learns of a new incarnation.
 struct ViewReply {
@@ -101,6 +110,7 @@ struct StateReply {
   StreamState state;
   bool is_lost;       // The record state.record_count was committed, and no replica has it.
   bool is_preempted;  // The replica accepted requested_epoch before the higher one.
+  RebuildNumbers rebuilds;
 };
 
 // The replica has flushed the writer's log up to `length`.

@@ -269,7 +269,8 @@ class LocalFollower final : public RecordSource {
 
 std::unique_ptr<RecordSource> RelayedStore::open_source(const std::string& stream, std::uint64_t first_index,
                                                         ReadMode mode) {
-  if (mode != ReadMode::kFollowInBatches) return store_.open_source(stream, first_index, mode);
+  if (mode != ReadMode::kFollowInBatches || !relayed_.follows_locally)
+    return store_.open_source(stream, first_index, mode);
   return std::make_unique<LocalFollower>(store_, relayed_.relay_name, stream, first_index);
 }
 

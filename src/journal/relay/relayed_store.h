@@ -17,6 +17,8 @@ struct RelayedStream {
   bool has_steps = false;     // See WriterHello.
   // Called for each record; see RoundPolicy.
   std::function<double()> read_progress = [] { return journal::kBackgroundProgress; };
+  // False after a rebuild of a journal group, when the relay's memory may have commits that the replicas have lost.
+  bool follows_locally = true;
 };
 
 // Writes one stream through the relay, and follows streams in batches through the relay's memory. It passes everything

@@ -20,10 +20,12 @@ Replica::Replica(int replica_index, std::uint64_t incarnation, Storage& storage,
   view_ = incarnations_;
   for (StoredStream& stored : storage.get_streams()) register_stream(stored);
   storage.set_flush_handler([this](StoredStream& stored) { acknowledge_flush(streams_[stored.index]); });
+  if (storage.is_repaired()) mark_rebuild();
 }
 
 Replica::Stream& Replica::register_stream(StoredStream& stored) {
   streams_.push_back({stored, stored.log.state});
+  if (stored.log.name == kRebuildMarker) rebuild_marker_ = &streams_.back();
   return *(streams_by_name_[stored.log.name] = &streams_.back());
 }
 
@@ -156,10 +158,16 @@ void Replica::handle_message(ConnectionId connection_id, const FenceRequest& req
 
 void Replica::handle_message(ConnectionId connection_id, const AdoptRequest& request) {
   Stream* stream = find_written_stream(clients_[connection_id], request.session_id);
-  if (stream == nullptr || stream->state.get_position().epoch == stream->writer->epoch) return;
+  if (stream == nullptr) return;
+  stream->writer->rebuild_number = request.rebuild_number;
+  if (stream->state.get_position().epoch == stream->writer->epoch) return;
   const StreamState& log = request.log;
   // A replica that lacks some of the records copies the log, with the new epoch, from a peer that has them.
-  if (get_common_length(stream->state, log) < log.get_length()) return drop_append(*stream, log.get_length());
+  // The quorum of an adoption from before a rebuild has lost its fences, so another end may have been committed since.
+  const bool is_outdated =
+      request.rebuild_number < get_rebuild_number() && !is_bug_planted("adopt_log_from_before_rebuild");
+  if (is_outdated || get_common_length(stream->state, log) < log.get_length())
+    return drop_append(*stream, log.get_length());
   copy_log(*stream, log, {log.record_count, log.record_count, log.digest, log.digest});
   mark_changed(*stream, true);
 }
@@ -197,7 +205,9 @@ void Replica::append_batch(Stream& stream, const Append& append) {
   // A peer may have supplied the start of the batch.
   Storage::write_batch(stream.stored, slice_batch(batch, position.length, batch.end_index));
   state.seal = append.seal;
-  state.commit_length = std::max(state.commit_length, std::min(append.commit_length, batch.end_index));
+  // A quorum of a rebuilt group may lack the writer's earlier commits, and let a successor replace them.
+  if (stream.writer->rebuild_number >= get_rebuild_number() || is_bug_planted("accept_commits_from_before_rebuild"))
+    state.commit_length = std::max(state.commit_length, std::min(append.commit_length, batch.end_index));
   save_stream(stream, true);
   if (state.is_bulk) return;
   std::vector<FlushedLength>& lengths = std::get<FlushReply>(stream.writer->client->appended_lengths).lengths;
@@ -283,7 +293,8 @@ void Replica::close_session(Stream& stream, SessionKey key) {
 }
 
 void Replica::send_state(const Stream& stream, SessionKey key, Epoch requested_epoch, bool is_preempted) {
-  network_.send_reply(key.first, StateReply{key.second, requested_epoch, stream.state, is_lost(stream), is_preempted});
+  network_.send_reply(key.first, StateReply{key.second, requested_epoch, stream.state, is_lost(stream), is_preempted,
+                                            get_rebuild_numbers(stream)});
 }
 
 // Recovery has copied everything that the peers had, so what is still missing has no copy.

@@ -1,5 +1,5 @@
-// The state machine of one replica. replica.cpp serves writers and readers, and replica_peers.cpp implements gossip,
-// transfers and recovery. docs/internals/journal.md describes the protocol.
+// The state machine of one replica. replica.cpp serves writers and readers, replica_peers.cpp implements gossip,
+// transfers and recovery, and replica_rebuild.cpp the markers. docs/internals/journal.md describes the protocol.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -29,6 +29,7 @@ struct FileLoss {
   bool has_lost_files = false;   // Whole files or a log's end were missing, so it cannot tell which records it lacks.
   bool has_damaged_log = false;  // No later update need show what the damaged ones held.
   bool has_run_records = false;  // It has served before, or another replica's directory beside its own has records.
+  std::uint64_t rebuild_number = 0;  // Not 0 if its empty disk replaces one that a commit may have needed.
 };
 
 // Another process has started as the same replica.
@@ -87,6 +88,7 @@ class Replica {
     Client* client;
     bool is_fence_sent = false;
     std::optional<std::uint64_t> first_dropped_index;
+    std::uint64_t rebuild_number = 0;  // A quorum has had all its commits since this rebuild.
   };
 
   struct WaitingRead {
@@ -142,6 +144,7 @@ class Replica {
   void handle_message(ConnectionId connection_id, const QueryRequest& request);
   void handle_message(ConnectionId connection_id, const ReadRequest& request);
   void handle_message(ConnectionId connection_id, const CloseRequest& request);
+  void handle_message(ConnectionId connection_id, const ConfirmRequest& request);
   void append_batch(Stream& stream, const Append& append);
   void flush_changes();
   void send_flush_replies();
@@ -185,6 +188,13 @@ class Replica {
   void repair_storage();
   void finish_recovery();
 
+  void mark_rebuild();
+  bool is_rebuild_marker_flushed() const;
+  std::uint64_t get_rebuild_number() const {
+    return rebuild_marker_ == nullptr ? 0 : rebuild_marker_->state.fence_epoch.number;
+  }
+  RebuildNumbers get_rebuild_numbers(const Stream& stream) const;
+
   int replica_index_;
   std::array<int, 2> peer_indices_;
   Storage& storage_;
@@ -200,6 +210,7 @@ class Replica {
 
   std::deque<Stream> streams_;  // Parallel to Storage::get_streams.
   boost::unordered_flat_map<std::string, Stream*> streams_by_name_;
+  const Stream* rebuild_marker_ = nullptr;
   std::map<ConnectionId, Client> clients_;
   std::vector<ConnectionId> flushed_client_ids_;    // These have an unsent FlushReply.
   std::vector<ConnectionId> appending_client_ids_;  // These have appended_lengths.

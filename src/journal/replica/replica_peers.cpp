@@ -24,8 +24,8 @@ std::pair<SalvagedUpdates::const_iterator, SalvagedUpdates::const_iterator> find
 }  // namespace
 
 void Replica::handle_peer_connect(int peer_index) {
-  network_.send_to_peer(peer_index,
-                        SubscribeRequest{static_cast<std::uint8_t>(replica_index_), incarnations_[replica_index_]});
+  network_.send_to_peer(peer_index, SubscribeRequest{static_cast<std::uint8_t>(replica_index_),
+                                                     incarnations_[replica_index_], file_loss_.rebuild_number});
   // The peer may have left or reached this machine, and subscribed before its move was known here.
   if (is_serving_ && view_ != make_view()) send_view();
 }
@@ -52,6 +52,8 @@ void Replica::handle_message(ConnectionId connection_id, const SubscribeRequest&
     throw Error("replica_index={} is not a peer of replica {}", request.replica_index, replica_index_);
   }
   learn_incarnation(request.replica_index, request.incarnation);
+  file_loss_.rebuild_number = std::max(file_loss_.rebuild_number, request.rebuild_number);
+  if (storage_.is_repaired()) mark_rebuild();
   subscriber_incarnations_[connection_id] = request.incarnation;
   GossipReply gossip{incarnations_, request.incarnation, true};
   gossip.has_lost_files = file_loss_.has_lost_files && !is_serving_;
@@ -372,6 +374,7 @@ void Replica::check_lost_files() const {
 void Replica::repair_storage() {
   check_lost_files();
   storage_.repair_files();
+  mark_rebuild();
   for (Stream& stream : streams_) {
     for (const PeerStream& peer : stream.peers) raise_fence(stream, peer.state.fence_epoch, peer.state.is_bulk);
   }
@@ -381,6 +384,7 @@ void Replica::repair_storage() {
 void Replica::finish_recovery() {
   if (!has_both_reports()) return;
   check_lost_files();
+  if (!is_rebuild_marker_flushed()) return;
   for (const Stream& stream : streams_) {
     for (const PeerStream& peer : stream.peers) {
       if (stream.stored.flushed_position < peer.recovery_position) return;

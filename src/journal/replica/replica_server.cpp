@@ -66,8 +66,9 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
 
   void start_replica() {
     if (const auto& damage = storage_->get_damage()) log_error("{}; recovering from the peers", *damage);
-    replica_.emplace(config_.replica_index, choose_epoch_number(), *storage_, static_cast<ReplicaNetwork&>(*this),
-                     FileLoss{config_.has_lost_files, config_.has_damaged_log, config_.has_run_records});
+    replica_.emplace(
+        config_.replica_index, choose_epoch_number(), *storage_, static_cast<ReplicaNetwork&>(*this),
+        FileLoss{config_.has_lost_files, config_.has_damaged_log, config_.has_run_records, config_.rebuild_number});
     server_.emplace(
         loop_, std::move(listening_socket_), derive_replica_key(config_.replica_index),
         [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },

@@ -23,6 +23,7 @@ struct ReplicaConfig {
   bool has_lost_files = false;
   bool has_damaged_log = false;
   bool has_run_records = false;
+  std::uint64_t rebuild_number = 0;
 };
 
 // A full disk or a failed flush is never acknowledged. EventLoop::run_once then throws an exception that names the

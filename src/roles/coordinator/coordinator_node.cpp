@@ -50,6 +50,9 @@ class Coordinator {
       nodes_.push_back({.spec = node, .report = {.trailing_low = serves_feed ? 0 : kNoSlice}});
     }
     holder_timer_.schedule_periodic(kWindowCoalescingDelay);
+    // The window may move back. The controller restarts its subscribers when it gives this node a new assignment.
+    if (sink_->may_have_lost_records() && context.get_directory().needs_last_window())
+      throw Error("the journal may have lost the last window");
     if (sink_->get_record_count() > 0)
       window_ = decode_stored_window(read_last_record(*store_, context.get_launch().plan.window_stream, *sink_));
   }

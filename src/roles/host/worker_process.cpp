@@ -119,6 +119,7 @@ class Worker {
                launch_.shape.window_slices;
       };
     }
+    relayed.follows_locally = !directory_.has_rebuilt_group();
     return relayed;
   }
 

@@ -87,7 +87,8 @@ void run_journal_node(NodeContext& context) {
                         .is_colocated = is_colocated,
                         .has_lost_files = has_lost_files,
                         .has_damaged_log = has_damaged_log,
-                        .has_run_records = has_run_records});
+                        .has_run_records = has_run_records,
+                        .rebuild_number = read_rebuild_number(directory)});
   join_service_stage(Stage::kCommit);
   // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
   int remaining_poll_count = 200;

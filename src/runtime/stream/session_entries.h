@@ -230,6 +230,10 @@ enum class HaltCause : std::uint8_t {
   kWorkerFailure,    // The worker kept failing outside the strategy's calls, or was repeatedly killed in one call.
 };
 
+// Of a halt with kWorkerFailure, in a session whose records do not follow from the tape and the seed.
+inline constexpr std::string_view kLostRecordsReason =
+    "two journal machines and the session's writer were lost, so its last commits may be missing";
+
 struct Halt {
   HaltCause cause = HaltCause::kStrategyFailure;
   std::uint64_t event_index = 0;

@@ -18,6 +18,9 @@ class StagedRecord {
   void store_record(std::uint64_t record_index, ByteSpan record);
   // Returns the last intact content that was stored for record_index, or an empty span.
   ByteSpan find_record(std::uint64_t record_index) const;
+  void clear_records() {
+    for (Slot& slot : slots_) slot.checksum = slot.size = 0;
+  }
 
  private:
   struct Slot {

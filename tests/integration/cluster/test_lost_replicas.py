@@ -73,8 +73,21 @@ def test_run_finishes_with_the_same_exports(network, tape, local_run, expected_d
     run_program("verify", output_directory)
     assert list_recomputed_events(local_run) == [None] * 3
     first_event = list_recomputed_events(output_directory)[2]
-    assert (first_event is None) == (lost_count == 1)
-    assert lost_count < 3 or first_event == 0
+    # The living writers confirm a survivor.
+    assert first_event == (0 if lost_count == 3 else None)
+
+
+def test_only_sessions_whose_writers_are_lost_too_are_recomputed(network, tape, expected_digests):
+    network.start_machines(9, MACHINES)
+    launcher, output_directory = start_until_hold(network, tape)
+    [host_machine] = {node["machine"] for node in read_status(output_directory)["nodes"] if node["name"] == "host-0"}
+    for number in (1, 2, int(host_machine[-1])):
+        network.power_off_machine(number)
+    wait_for_three_copies(launcher, output_directory, [1, 2])
+    (network.directory / "hold").unlink()
+    finish_program(launcher)
+    assert digest_exports(output_directory) == expected_digests
+    assert any(event is not None for event in list_recomputed_events(output_directory))
 
 
 @pytest.mark.parametrize("lost_count", [1, 2])
@@ -113,7 +126,7 @@ def test_group_is_rebuilt_after_two_machines_return_with_empty_disks(network, ta
     (network.directory / "hold").unlink()
     finish_program(launcher)
     assert digest_exports(output_directory) == expected_digests
-    assert list_recomputed_events(output_directory)[2] is not None
+    assert "may have lost commits" in annotations.read_text()
 
 
 def test_replica_that_returns_in_a_later_launch_keeps_but_ignores_the_first_attempt(network, tape, expected_digests):

@@ -135,7 +135,7 @@ void ReplicaNode::start() {
     // A wall clock that is often far behind.
     const std::uint64_t incarnation =
         (simulator_.get_time() << 16 >> (simulator_.random.draw_boolean(0.3) ? 8 : 0)) + index_;
-    replica_.emplace(index_, incarnation, *storage_, static_cast<ReplicaNetwork&>(*this));
+    replica_.emplace(index_, incarnation, *storage_, static_cast<ReplicaNetwork&>(*this), file_loss);
   });
 }
 

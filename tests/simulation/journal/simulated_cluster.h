@@ -124,6 +124,7 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
   Duration max_disk_delay = kMillisecond;
   Timestamp disk_stalled_until = 0;  // No task runs until then.
   std::optional<int> colocated_peer_index;
+  FileLoss file_loss;
   std::size_t gossip_count = 0;
 
  private:

@@ -26,6 +26,7 @@ ClientAccount::ClientAccount(const ClientServices& services, JournalStore& store
       stream_(get_session_stream("live", username)),
       session_(make_session_config(services.launch.plan.record.spec, username), services.launch.directory),
       sink_(store.open_sink(stream_, StreamClass::kDependent)),
+      may_have_lost_records_(sink_->may_have_lost_records()),
       routing_(services.router,
                [this](const ExchangeReply* reply, std::string_view error) {
                  if (reply != nullptr) return handle_reply(*reply);
@@ -58,6 +59,7 @@ void ClientAccount::recover_record(ByteSpan record) {
 }
 
 void ClientAccount::start_session(SliceIndex first_slice) {
+  if (!is_ended() && may_have_lost_records_) halt_session(std::string(kLostRecordsReason), HaltCause::kWorkerFailure);
   if (!is_ended()) run_exchange(session_.begin_first_exchange(first_slice));
 }
 

@@ -66,6 +66,7 @@ class ClientAccount {
   std::string stream_;
   ClientSession session_;
   std::unique_ptr<RecordSink> sink_;
+  const bool may_have_lost_records_;
   RoutedSession routing_;
   Timer exchange_timer_;
   Timer seal_timer_;

@@ -1,6 +1,7 @@
 // Where the controller moves replicas, and what it restarts after a group has lost commits.
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "cluster/controller/controller.h"
@@ -22,12 +23,12 @@ class ReplicaPolicyTest : public testing::Test {
   static constexpr NodeIndex kReplayHost = kLiveHost + kWorkerCount;
 
   ReplicaPolicyTest() {
-    setup_.recomputable_streams = {.sequencer_group_count = 1};
+    setup_.streams = {.sequencer_group_count = 1};
     for (MachineIndex machine = 0; machine < kWorkerCount; ++machine) {
       setup_.machines.push_back({.name = fmt::format("worker{}", machine), .roles = {Role::kJournal, Role::kHost}});
       setup_.machines.back().zone = std::to_string(machine % 3);
       add_node({.role = Role::kJournal}, machine);
-      setup_.recomputable_streams->first_groups.push_back({machine / 3, 0, (machine + 3) % kWorkerCount / 3});
+      setup_.streams->first_groups.push_back({machine / 3, 0, (machine + 3) % kWorkerCount / 3});
     }
     setup_.machines.push_back({.name = "head", .roles = {Role::kCoordinator, Role::kSequencer}});
     for (const Role role : {Role::kCoordinator, Role::kSequencer}) add_node({.role = role}, kHead);
@@ -66,6 +67,8 @@ class ReplicaPolicyTest : public testing::Test {
       if (node.machine != machine) continue;
       const bool is_ready = node.ports && !recovering_replicas_.contains(index);
       health.nodes.push_back({index, node.number, {}, is_ready ? NodeState::kReady : NodeState::kStarting});
+      if (disk_waits_.contains(machine) && index < kCoordinator)
+        health.nodes.back().disk_wait = disk_waits_.at(machine);
       health.nodes.back().is_done = done_nodes_.contains(index) && node.number == get_first_assignment(1);
     }
     return health;
@@ -110,6 +113,7 @@ class ReplicaPolicyTest : public testing::Test {
   Indices dead_machines_;
   Indices recovering_replicas_;
   Indices done_nodes_;
+  std::map<MachineIndex, Duration> disk_waits_;  // Of the machine's replicas.
   Timestamp now_ = 0;
   std::size_t max_unrecovered_count_ = 0;
   const Duration loss_timeout_ = setup_.timeouts.get_loss_timeout();
@@ -149,8 +153,8 @@ TEST_F(ReplicaPolicyTest, StaysIfAllDisksAreLow) {
   EXPECT_EQ(list_restarts(loss_timeout_, 0), Indices{});
 }
 
-TEST_F(ReplicaPolicyTest, RecomputesNothingIfASecondMachineReturnsInTime) {
-  dead_machines_ = {3, 4};
+TEST_F(ReplicaPolicyTest, RecomputesNothingIfAWholeGroupReturnsInTime) {
+  dead_machines_ = {3, 4, 5};
   run_for(loss_timeout_ - 2 * kSecond);
   EXPECT_EQ(list_group_machines(1), (Indices{3, 4, 5}));
   dead_machines_ = {3};
@@ -159,17 +163,40 @@ TEST_F(ReplicaPolicyTest, RecomputesNothingIfASecondMachineReturnsInTime) {
   EXPECT_EQ(list_rebuilt_groups(), Indices{});
 }
 
-TEST_F(ReplicaPolicyTest, RebuildsAGroupAndRestartsOnlyItsUsersAndTheirFollowers) {
+TEST_F(ReplicaPolicyTest, RebuildsAGroupAtOnceAndRestartsOnlyTheFollowersOfItsWriters) {
   // The sessions of the lost machines can move to no machine of the group.
   setup_.machines[5].roles = {Role::kJournal};
   dead_machines_ = {3, 4};
-  run_for(loss_timeout_ - 2 * kSecond);
-  EXPECT_EQ(list_restarts(4 * kSecond),
-            (Indices{kLiveHost + 3, kLiveHost + 4, kLiveHost + 5, kReplayHost, kReplayHost + 1, kReplayHost + 2,
-                     kReplayHost + 3, kReplayHost + 4, kReplayHost + 5}));
+  EXPECT_EQ(list_restarts(setup_.timeouts.get_silence_timeout() + kSecond),
+            (Indices{kLiveHost + 3, kLiveHost + 4, kReplayHost, kReplayHost + 1, kReplayHost + 3, kReplayHost + 4,
+                     kReplayHost + 5}));
   expect_three_copies();
   EXPECT_TRUE(list_group_machines(1).contains(5));
   EXPECT_EQ(list_rebuilt_groups(), Indices{1});
+}
+
+TEST_F(ReplicaPolicyTest, WriterThatOutlivesARebuildChecksItsSealsBeforeTheRunEnds) {
+  dead_machines_ = {3, 4};
+  run_for(5 * kSecond);
+  done_nodes_ = {kLiveHost + 5, kLiveHost + 8};
+  EXPECT_EQ(list_restarts(kSecond), Indices{kLiveHost + 5});
+  EXPECT_EQ(list_restarts(loss_timeout_), Indices{});
+}
+
+TEST_F(ReplicaPolicyTest, RestartsTheWindowsSubscribersOnlyWithTheCoordinator) {
+  setup_.has_multicast_feed = true;
+  dead_machines_ = {0, 1};
+  const Indices restarts = list_restarts(5 * kSecond);
+  EXPECT_FALSE(restarts.contains(kCoordinator) || restarts.contains(kSequencer) || restarts.contains(kLiveHost + 8));
+  dead_machines_.insert(kHead);
+  EXPECT_TRUE(list_restarts(5 * kSecond).contains(kLiveHost + 8));
+}
+
+TEST_F(ReplicaPolicyTest, LeavesAStalledDiskAtOnce) {
+  disk_waits_[4] = setup_.timeouts.get_silence_timeout();
+  run_for(kSecond);
+  expect_three_copies();
+  EXPECT_FALSE(list_group_machines(1).contains(4));
 }
 
 TEST_F(ReplicaPolicyTest, RebuildsAGroupWhoseSecondMachineIsLostDuringARecovery) {
@@ -215,9 +242,19 @@ TEST_F(ReplicaPolicyTest, RestartsEndedNodesAndDoesNotFinishWithoutAGroup) {
   EXPECT_TRUE(machine != kNoMachine && !dead_machines_.contains(machine)) << machine;
 }
 
-TEST_F(ReplicaPolicyTest, EndsARunWhoseRecordsCannotBeRecomputed) {
-  setup_.recomputable_streams.reset();
+TEST_F(ReplicaPolicyTest, WaitsForRecordsThatCannotBeRecomputedAndThenContinuesFromTheSurvivor) {
+  setup_.streams->is_recomputable = false;
   dead_machines_ = {3, 4};
+  run_for(loss_timeout_ - 2 * kSecond);
+  EXPECT_EQ(list_group_machines(1), (Indices{3, 4, 5}));
+  EXPECT_FALSE(list_restarts(4 * kSecond).contains(kLiveHost + 5));
+  expect_three_copies();
+  EXPECT_EQ(list_rebuilt_groups(), Indices{1});
+}
+
+TEST_F(ReplicaPolicyTest, EndsARunWhoseRecordsHaveNoCopyAndCannotBeRecomputed) {
+  setup_.streams->is_recomputable = false;
+  dead_machines_ = {3, 4, 5};
   run_for(loss_timeout_ + 2 * kSecond);
   EXPECT_EQ(configuration_.phase, RunPhase::kFailed);
   EXPECT_EQ(list_group_machines(1), (Indices{3, 4, 5}));
