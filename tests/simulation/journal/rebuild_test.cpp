@@ -45,7 +45,8 @@ class RebuildSimulation : public FaultyGroup {
 
   void replace_writer() {
     writer_.reset();
-    writer_.emplace(draw_element(cluster_.clients).group, "a", false, ++epoch_number_, StreamWriter::Owner::kWriter);
+    client_index_ = random_.draw_below(cluster_.clients.size());
+    writer_.emplace(cluster_.clients[client_index_].group, "a", false, ++epoch_number_, StreamWriter::Owner::kWriter);
     writer_->set_commit_handler([this](const RecordBatch&) { check_commit(); });
     is_takeover_checked_ = false;
   }
@@ -85,12 +86,24 @@ class RebuildSimulation : public FaultyGroup {
     }
   }
 
+  void append_to_one_replica(std::size_t replica_index) {
+    for (std::size_t index = 0; index < kReplicaCount; ++index) {
+      if (index == replica_index) continue;
+      block_messages(kReplicaCount + client_index_, index, kMaxFaultDuration);
+      block_messages(replica_index, index, kMaxFaultDuration);
+    }
+    run_writer(kMaxFaultDuration / 4);
+  }
+
   void rebuild_group() {
     if (!std::ranges::all_of(cluster_.replicas, &ReplicaNode::is_serving)) return;
     const std::size_t survivor_index = random_.draw_below(kReplicaCount);
-    if (random_.draw_boolean(0.3)) {
+    if (random_.draw_boolean(0.4)) {
+      const bool has_replaced_end = random_.draw_boolean(0.5);
+      if (has_replaced_end) append_to_one_replica(survivor_index);
       for (std::size_t index = 0; index < kNodeCount; ++index) block_messages(index, survivor_index, kMaxFaultDuration);
       if (random_.draw_boolean(0.5)) cluster_.replicas[survivor_index].crash();
+      if (has_replaced_end) replace_writer();
       run_writer(kMaxFaultDuration / 4);
     }
     ++rebuild_count_;
@@ -108,6 +121,7 @@ class RebuildSimulation : public FaultyGroup {
   }
 
   std::optional<StreamWriter> writer_;
+  std::size_t client_index_ = 0;
   std::uint64_t epoch_number_ = 0;
   std::uint64_t rebuild_count_ = 0;
   std::uint64_t commit_length_ = 0;
