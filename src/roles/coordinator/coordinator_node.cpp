@@ -3,6 +3,7 @@
 #include "journal/last_record.h"
 #include "roles/coordinator/tape_observer.h"
 #include "roles/node/engine_window.h"
+#include "roles/node/feed_network.h"
 #include "roles/node/node_context.h"
 #include "roles/node/node_intervals.h"
 
@@ -148,8 +149,10 @@ class Coordinator {
   void send_windows(Duration max_delay) {
     for (auto& [channel_id, sent_window] : subscribers_) {
       const NodeState& node = nodes_[node_indices_.at(channel_id)];
-      const Duration delay = get_window_delay(node.spec, node.report, sent_window, window_);
-      if (delay <= max_delay) {
+      const bool is_polled = node.spec.holds_window && are_hosts_independent(context_);
+      const Duration delay = is_polled ? poller_.request_poll(node.report, sent_window, window_, get_monotonic_time())
+                                       : get_window_delay(node.spec, node.report, sent_window, window_);
+      if (delay <= (is_polled ? 0 : max_delay)) {
         sent_window = window_;
         server_.find_channel(channel_id)->send_message(window_);
       } else if (delay != kNever && !coalescing_timer_.is_scheduled()) {
@@ -176,6 +179,7 @@ class Coordinator {
   std::map<ChannelServer::ChannelId, NodeIndex> node_indices_;
   std::map<ChannelServer::ChannelId, EngineWindow> subscribers_;  // With the window that each was last sent.
   EngineWindow window_;
+  HostPoller poller_{context_.get_spec().cluster.hosts};
   bool is_start_overdue_ = false;
 };
 

@@ -58,11 +58,14 @@ void run_gateway_node(NodeContext& context) {
     threads.emplace_back(context, copy);
   const auto other_threads = threads | std::views::drop(1);
   auto& [loop, clock, router, strategy_gateway] = threads.front();
-  CoordinatorClient coordinator_client(loop, context, [&](const EngineWindow& window) {
-    threads.front().clock = window.clock;
-    for (GatewayThread& thread : other_threads)
-      thread.loop.post_callback([&thread, window] { thread.clock = window.clock; });
-  });
+  std::optional<CoordinatorClient> coordinator_client;
+  if (context.get_clock_policy().is_start_pending(clock)) {
+    coordinator_client.emplace(loop, context, [&](const EngineWindow& window) {
+      threads.front().clock = window.clock;
+      for (GatewayThread& thread : other_threads)
+        thread.loop.post_callback([&thread, window] { thread.clock = window.clock; });
+    });
+  }
   start_thread([&] { follow_manifests(context.get_directory(), copy, threads); });
   for (GatewayThread& thread : other_threads) {
     start_thread([&thread] {
@@ -72,7 +75,7 @@ void run_gateway_node(NodeContext& context) {
   }
   join_service_stage(Stage::kGateway);
   if (context.get_record().kind == RunKind::kServe) {
-    ClientGateway gateway(loop, context, router, clock, coordinator_client);
+    ClientGateway gateway(loop, context, router, clock, coordinator_client.value());
     loop.run_forever();
   }
   context.set_ready();

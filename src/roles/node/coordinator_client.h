@@ -36,7 +36,8 @@ class CoordinatorClient {
     report_.is_waiting = !is_independent_ && report_.demand.end > window_.end;
     if (wait_monitor_) report_.is_waiting ? wait_monitor_->begin_wait() : wait_monitor_->end_wait();
     if (is_report_urgent(sent_report_, report_, window_)) flush_report();
-    if (report_ != sent_report_ && !report_timer_.is_scheduled()) report_timer_.schedule_once(kWindowCoalescingDelay);
+    if (!is_independent_ && report_ != sent_report_ && !report_timer_.is_scheduled())
+      report_timer_.schedule_once(kWindowCoalescingDelay);
   }
 
   const EngineWindow& get_window() const { return window_; }

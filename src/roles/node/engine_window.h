@@ -66,6 +66,31 @@ inline Duration get_window_delay(const NodeSpec& node, const DemandReport& repor
   return node.role == Role::kSequencer ? 0 : kNever;
 }
 
+// Independent hosts never wait for a window. Each reports only while it may be the slowest, and a window asks it for
+// that report. This limits those windows, so that the coordinator's traffic does not grow with the number of hosts.
+class HostPoller {
+ public:
+  static constexpr std::uint32_t kMaxPollsPerPeriod = 32;
+
+  explicit HostPoller(std::uint32_t host_count) : is_limited_(host_count > kMaxPollsPerPeriod) {}
+
+  // As get_window_delay. The caller must send the window if the result is 0.
+  Duration request_poll(const DemandReport& report, const EngineWindow& sent_window, const EngineWindow& window,
+                        Timestamp now) {
+    if (report.demand.low > window.base || sent_window.base == window.base) return kNever;
+    if (now >= period_end_) {
+      period_end_ = now + kWindowCoalescingDelay;
+      poll_count_ = 0;
+    }
+    return !is_limited_ || poll_count_++ < kMaxPollsPerPeriod ? 0 : period_end_ - now;
+  }
+
+ private:
+  bool is_limited_;
+  Timestamp period_end_ = 0;
+  std::uint32_t poll_count_ = 0;
+};
+
 // Returns `window` after the merged demand of all consumers.
 inline EngineWindow advance_window(EngineWindow window, const SliceDemand& demand, SliceIndex window_slices) {
   if (demand.low == kNoSlice) return window;

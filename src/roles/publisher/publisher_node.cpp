@@ -1,4 +1,5 @@
 // A publisher: gets the feed once for its machine, passes it on to other publishers, and sends it to live hosts.
+#include "base/parallel.h"
 #include "feed/distribution/cache_server.h"
 #include "feed/distribution/host_feed_server.h"
 #include "roles/node/feed_network.h"
@@ -24,6 +25,7 @@ void run_publisher_node(NodeContext& context) {
   start_thread([&] { cache.serve_journal_reads(*directory.open_journal()); });
   start_thread([&] {
     set_thread_class(ThreadClass::kBulk);
+    const ThreadPoolScope thread_pool;
     EventLoop feed_loop;
     const HostFeedServer server(feed_loop, NodeContext::take_socket(Service::kFeed),
                                 FileDescriptor(kPublisherRequestDescriptor),

@@ -53,5 +53,40 @@ TEST(EngineWindow, MoveReachesOnlyEnginesAndTheSlowestHostsAtOnce) {
   EXPECT_EQ(get_window_delay(gateway, {}, {10, 16}, {10, 16, {.epoch = 1}}), 0);
 }
 
+// Each host advances by a slice in each second, at a time of its own. Returns the polls and the slices that the window
+// is behind after a minute.
+std::pair<int, SliceIndex> poll_hosts(std::uint32_t host_count) {
+  constexpr Duration kDuration = 60 * kSecond;
+  HostPoller poller(host_count);
+  EngineWindow window;
+  std::vector<EngineWindow> sent_windows(host_count);
+  std::vector<DemandReport> reports(host_count);
+  int poll_count = 0;
+  for (Timestamp now = 0; now <= kDuration; now += 50 * kMillisecond) {
+    SliceDemand demand{kNoSlice};
+    for (std::uint32_t host = 0; host < host_count; ++host) {
+      if (poller.request_poll(reports[host], sent_windows[host], window, now) == 0) {
+        sent_windows[host] = window;
+        ++poll_count;
+      }
+      const DemandReport report{{static_cast<SliceIndex>((now + host * kSecond / host_count) / kSecond)}};
+      if (is_report_urgent(reports[host], report, sent_windows[host])) reports[host] = report;
+      demand.merge_demand(reports[host].demand);
+    }
+    window = advance_window(window, demand, 6);
+  }
+  return {poll_count, kDuration / kSecond - window.base};
+}
+
+TEST(EngineWindow, FollowsIndependentHostsWithABoundedNumberOfPolls) {
+  EXPECT_EQ(poll_hosts(10).second, 0U);
+  for (const std::uint32_t host_count : {300U, 1'000U}) {
+    const auto [poll_count, lag] = poll_hosts(host_count);
+    EXPECT_LE(poll_count, (4 * 60 + 1) * HostPoller::kMaxPollsPerPeriod) << host_count;
+    EXPECT_LE(lag, 2 + host_count / (2 * HostPoller::kMaxPollsPerPeriod)) << host_count;
+  }
+  EXPECT_EQ(HostPoller(1).request_poll({.demand = {12, 13}}, {10, 16}, {11, 17}, 0), kNever);
+}
+
 }  // namespace
 }  // namespace lomond
