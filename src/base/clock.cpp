@@ -4,8 +4,15 @@
 #include <ctime>
 
 namespace lomond {
+namespace {
+constinit thread_local const Timestamp* simulated_time = nullptr;
+}  // namespace
 
-Timestamp get_monotonic_time() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
+Timestamp get_monotonic_time() {
+  return simulated_time != nullptr ? *simulated_time : std::chrono::steady_clock::now().time_since_epoch().count();
+}
+
+void replace_monotonic_clock(const Timestamp* time) { simulated_time = time; }
 
 Duration get_thread_cpu_time() {
   timespec time{};

@@ -94,15 +94,17 @@ class ParityJob {
     try {
       status = finished_status ? *finished_status : run_nodes();
       is_evaluating_ = true;
-      if (!run_until_stop_request([this] { evaluate_run(); }))
-        throw Error("interrupted; the same command resumes the run");
+      if (!run_until_stop_request([this] { evaluate_run(); })) throw InterruptionError();
     } catch (const InputError&) {
       throw;
     } catch (const SuspensionError& error) {
       exit_with_partial_results(error.what(), kNever);
+    } catch (const InterruptionError& error) {
+      release_run_();
+      exit_with_partial_results(explain_interruption(error.what()), kStoppedVerdictTimeout);
     } catch (const Error& error) {
       release_run_();
-      exit_with_partial_results(explain_stop(error.what()), kStoppedVerdictTimeout);
+      exit_with_partial_results(error.what(), kStoppedVerdictTimeout);
     }
     if (!finished_status) add_verdicts_to_profile(archive_, evaluator_.list_result_times());
     const RunOutcome outcome =
@@ -125,9 +127,12 @@ class ParityJob {
       evaluator_.start_strategy(
           index, std::bind_front(&RemoteEvaluator::evaluate_on_machine, &remote_evaluator_, machine_name, index));
     }};
-    // A batch has only some of the sessions.
-    if (!layout_.batch) observer.on_configuration = std::bind_front(&ParityJob::follow_portfolio, this);
-    observer.on_rebuild = [this] { evaluator_.discard_results(); };
+    observer.on_configuration = [this, has_rebuilt_group = false](const Deployment& deployment) mutable {
+      if (!deployment.get_configuration().rebuilt_groups.empty() && !std::exchange(has_rebuilt_group, true))
+        evaluator_.discard_results();
+      // A batch has only some of the sessions.
+      if (!layout_.batch) follow_portfolio(deployment);
+    };
     observer.on_finish = [this](std::function<void()> release_run) { release_run_ = std::move(release_run); };
     return run_cluster(archive_, layout_, arguments_.values.at("--abandon-disk"), observer);
   }
@@ -154,9 +159,9 @@ class ParityJob {
     firm_ = firm.get();
   }
 
-  std::string explain_stop(const std::string& reason) const {
+  std::string explain_interruption(const std::string& reason) const {
     const bool may_be_repeated = earlier_progress_ || arguments_.has_option("--timeout");
-    if (is_evaluating_ || !may_be_repeated || !reason.starts_with("interrupted")) return reason;
+    if (is_evaluating_ || !may_be_repeated) return reason;
     return fmt::format("{}. {}", reason,
                        explain_lost_progress(read_run_status(archive_.get_directory()), earlier_progress_));
   }

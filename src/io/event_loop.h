@@ -38,6 +38,8 @@ class EventLoop {
   void run_once(Duration timeout = kNever);
   // Runs the timers that are due, which sends queued output, without polling descriptors.
   bool run_due_timers();
+  // After run_due_timers: returns when it next has work, or kNever.
+  Timestamp get_next_timer_time() const { return timers_.empty() ? kNever : timers_.begin()->first; }
   [[noreturn]] void run_forever();
   // Returns the monotonic time at which the current handlers or timers began to run.
   Timestamp get_time() const { return time_; }

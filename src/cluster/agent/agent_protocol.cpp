@@ -1,6 +1,6 @@
 #include "base/compression.h"
 #include "base/hash.h"
-#include "cluster/agent/agent.h"
+#include "cluster/agent/platform.h"
 
 namespace lomond {
 namespace {
@@ -70,7 +70,7 @@ AgentReply decode_agent_reply(ByteSpan frame) { return decode_value<AgentReply>(
 RelayRouter make_relay_router(EventLoop& loop, const SecretKey& secret, const ControlSettings& settings,
                               Duration timeout, std::vector<double> loads) {
   return {loop,
-          get_socket_transport(),
+          get_platform().get_transport(),
           secret,
           {settings, timeout, encode_agent_request(OpenRelay{settings.relay_batch_delay}), std::move(loads)}};
 }

@@ -4,15 +4,14 @@
 
 namespace lomond {
 
-JoinedLaunch::JoinedLaunch(const AgentContext& agent, LaunchPlan plan, MachineIndex machine, Path directory)
+JoinedLaunch::JoinedLaunch(const AgentContext& agent, LaunchPlan plan, MachineIndex machine, const Path& directory)
     : agent_(agent),
       plan_(std::move(plan)),
-      directory_(std::move(directory)),
       transport_(agent.loop, agent.secret, agent.listener, plan_, machine,
                  {std::bind_front(&LaunchMember::handle_message, &member_),
                   std::bind_front(&JoinedLaunch::handle_absence, this)}),
       progress_timer_(agent.loop, [this] { send_progress(); }),
-      member_(agent.loop, plan_, machine, derive_run_key(agent.secret, plan_.cluster.record.run_id), directory_,
+      member_(agent.loop, plan_, machine, derive_run_key(agent.secret, plan_.cluster.record.run_id), directory,
               agent.first_node_endpoint,
               {std::bind_front(&JoinedLaunch::send_to_peer, this), [this] { progress_timer_.schedule_once(0); }}) {
   progress_timer_.schedule_once(0);
@@ -58,7 +57,7 @@ void JoinedLaunch::send_to_peer(MachineIndex machine, const PeerMessage& message
 std::optional<JoinLaunch> JoinedLaunch::handle_absence(MachineIndex machine, const LaunchAbsent& absence) {
   if (absence.is_closed) close_launch();
   if (!is_running()) return std::nullopt;
-  return make_join_request(plan_, machine, directory_);
+  return member_.get_storage().load_join_request(plan_, machine);
 }
 
 void JoinedLaunch::send_progress() {
@@ -77,7 +76,7 @@ void JoinedLaunch::send_progress() {
     watcher.send_time = now;
     agent_.listener.send_frame(channel_id, encode_agent_reply(progress));
   }
-  progress_timer_.schedule_once(has_watcher ? get_progress_interval(plan_.agents.size()) : kControlHeartbeatInterval);
+  progress_timer_.schedule_once(has_watcher ? plan_.setup.get_progress_interval() : kControlHeartbeatInterval);
 }
 
 }  // namespace lomond

@@ -28,7 +28,7 @@ struct AgentContext {
 
 class JoinedLaunch {
  public:
-  JoinedLaunch(const AgentContext& agent, LaunchPlan plan, MachineIndex machine, Path directory);
+  JoinedLaunch(const AgentContext& agent, LaunchPlan plan, MachineIndex machine, const Path& directory);
 
   // Sends each watcher what is new, now and then periodically.
   void send_progress();
@@ -51,7 +51,6 @@ class JoinedLaunch {
 
   const AgentContext agent_;
   LaunchPlan plan_;
-  const Path directory_;
   PeerTransport transport_;
   Timer progress_timer_;
   LaunchMember member_;

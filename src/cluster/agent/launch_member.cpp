@@ -1,11 +1,8 @@
 #include "cluster/agent/launch_member.h"
 
-#include <unistd.h>
-
 #include "base/log.h"
-#include "cluster/agent/launch_files.h"
+#include "base/planted_bug.h"
 #include "cluster/supervisor/control_intervals.h"
-#include "journal/directory/replica_markers.h"
 
 namespace lomond {
 
@@ -13,13 +10,13 @@ LaunchMember::LaunchMember(EventLoop& loop, LaunchPlan& plan, MachineIndex machi
                            const Path& directory, Endpoint first_endpoint, Handlers handlers)
     : plan_(plan),
       machine_(machine),
-      incarnation_(hash_bytes(generate_key()) | 1),
-      directory_(directory),
+      incarnation_(get_platform().draw_random_bits() | 1),
+      storage_(get_platform().open_storage(directory)),
       handlers_(std::move(handlers)),
       has_tape_(!plan.setup.machines[machine].has_role(Role::kSequencer) ||
-                access(plan.cluster.record.spec.tape_path.c_str(), R_OK) == 0),
-      supervisor_(loop, {plan.cluster, key, directory}, first_endpoint,
-                  [this](const MachineEvent& event) { handle_event(event); }),
+                get_platform().is_file_readable(plan.cluster.record.spec.tape_path)),
+      runner_(get_platform().start_node_runner(loop, {plan.cluster, key, directory}, first_endpoint,
+                                               [this](const MachineEvent& event) { handle_event(event); })),
       peer_(plan.setup, machine, incarnation_, *this),
       peer_timer_(loop, [this] { advance_peer(); }),
       health_timer_(loop, [this] { peer_.report_health(); }),
@@ -31,15 +28,15 @@ LaunchMember::LaunchMember(EventLoop& loop, LaunchPlan& plan, MachineIndex machi
       placement_retry_timer_(loop, [this] { save_placement(peer_.get_configuration()); }) {
   peer_timer_.schedule_once(0);
   if (plan.setup.is_local) return;
-  load_meter_.emplace(loop, [this] { return sum_cpu_time(ledger_.sum_counters()); });
-  dependency_timer_.schedule_periodic(kDependencyCheckInterval);
+  monitor_ = get_platform().start_monitor(loop, [this] { return sum_cpu_time(ledger_.sum_counters()); });
+  dependency_timer_.schedule_periodic(plan.setup.settings.dependency_check_interval);
 }
 
 void LaunchMember::handle_command(const LaunchCommand& command) {
   advance_peer();
   std::visit(Overloaded{[&](const Configuration& first) { peer_.start_launch(first); },
                         [&](const InjectFault& fault) {
-                          if (!is_stopping_) supervisor_.inject_fault(fault);
+                          if (!is_stopping_) runner_->inject_fault(fault);
                         },
                         [&](const MembershipChange& change) {
                           if (change.launch != plan_.number) return;
@@ -66,6 +63,7 @@ void LaunchMember::begin_leaving() {
 
 bool LaunchMember::may_exit() const {
   if (is_stopping_) return has_stopped_;
+  if (is_bug_planted("exit_before_handover")) return true;
   const Configuration& configuration = peer_.get_configuration();
   return configuration.version == 0 || configuration.machines[machine_].may_exit ||
          configuration.machines[machine_].exclusion == Exclusion::kCutOff ||
@@ -85,7 +83,7 @@ MachineProgress LaunchMember::collect_progress(Cursor& cursor) const {
     cursor.version = configuration.version;
     progress.configuration = configuration;
   }
-  ledger_.collect_changes(cursor.ledger, get_progress_interval(plan_.agents.size()), progress);
+  ledger_.collect_changes(cursor.ledger, plan_.setup.get_progress_interval(), progress);
   return progress;
 }
 
@@ -113,7 +111,7 @@ void LaunchMember::advance_peer() {
   while (!own_messages_.empty()) {
     for (const PeerMessage& message : std::exchange(own_messages_, {})) peer_.handle_message(machine_, message);
   }
-  supervisor_.set_tape_time(peer_.get_tape_time());
+  runner_->set_tape_time(peer_.get_tape_time());
   peer_timer_.schedule_once(peer_.get_timer_delay());
 }
 
@@ -122,10 +120,13 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
   save_placement(configuration);
   if (configuration.phase != RunPhase::kRunning) stop_nodes();
   if (is_stopping_) return;
+  NodeTable& table = runner_->get_node_table();
   for (const Suspension& suspension : configuration.suspensions)
-    supervisor_.suspend_strategy(suspension.strategy_index);
-  if (!configuration.rebuilt_groups.empty())
-    supervisor_.record_rebuild(configuration.nodes[count_replicas(plan_.setup)].rebuild_version != 0);
+    table.is_suspended.at(suspension.strategy_index) = true;
+  if (!configuration.rebuilt_groups.empty()) {
+    table.has_rebuilt_group = true;
+    table.needs_last_window = configuration.nodes[count_replicas(plan_.setup)].rebuild_version != 0;
+  }
 
   std::set<NodeIndex> bound_nodes;
   for (const NodeProgress* node : ledger_.list_nodes()) {
@@ -133,7 +134,7 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
     if (configuration.nodes[index].number == node->health.assignment) {
       bound_nodes.insert(index);
     } else {
-      supervisor_.remove_node(index);
+      runner_->remove_node(index);
       ledger_.remove_node(index);
     }
   }
@@ -145,23 +146,25 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
     is_window_holder.push_back(configuration.is_window_holder(plan_.setup, index));
     // A replica's former address goes at once, so that no new process finds a quorum of abandoned disks.
     if (node.ports || index < replica_count) {
-      supervisor_.set_colocated(index, plan_.setup.are_colocated(node.machine, machine_));
-      supervisor_.set_address(index, plan_.get_address(node));
+      // This comes first, because a replica reads it when it connects to a peer.
+      table.is_colocated.at(index) = plan_.setup.are_colocated(node.machine, machine_);
+      runner_->set_address(index, plan_.get_address(node));
     }
-    if (node.machine != machine_ || configuration.machines[machine_].incarnation != incarnation_) continue;
+    const bool is_admitted = configuration.machines[machine_].incarnation == incarnation_;
+    if (node.machine != machine_ || (!is_admitted && !is_bug_planted("reuse_assignment_after_restart"))) continue;
     if (!bound_nodes.contains(index)) {
       const NodeSpec& spec = configuration.get_spec(plan_.setup, index);
       if (spec.role == Role::kJournal) prepare_replica_directory(spec, node);
       NodeHealth health{index, node.number};
-      std::ranges::transform(supervisor_.bind_node(index, spec, node.number), health.ports.begin(), &Endpoint::port);
+      std::ranges::transform(runner_->bind_node(index, spec, node.number), health.ports.begin(), &Endpoint::port);
       ledger_.add_node(spec, health);
       health_timer_.schedule_once(0);
     }
-    supervisor_.set_session_modes(index, configuration.list_session_modes(plan_.setup, index));
+    runner_->set_session_modes(index, configuration.list_session_modes(plan_.setup, index));
     if (node.ports) startable_nodes.push_back(index);
   }
-  supervisor_.set_window_holders(is_window_holder);
-  for (const NodeIndex index : startable_nodes) supervisor_.start_node(index);
+  table.set_window_holders(is_window_holder);
+  for (const NodeIndex index : startable_nodes) runner_->start_node(index);
 }
 
 // Launches and readers find the replicas through these files, so a moved replica waits for its peers' machines to flush
@@ -170,7 +173,7 @@ void LaunchMember::save_placement(const Configuration& configuration) {
   if (plan_.setup.is_local || saved_placement_version_ == configuration.placement_version) return;
   if (!must_store_placement(plan_.setup, configuration, machine_)) return;
   try {
-    write_launch_files(directory_, plan_.setup, configuration);
+    storage_->store_placement(plan_.setup, configuration);
     saved_placement_version_ = configuration.placement_version;
     health_timer_.schedule_once(0);
   } catch (const std::exception& error) {
@@ -181,13 +184,7 @@ void LaunchMember::save_placement(const Configuration& configuration) {
 
 void LaunchMember::prepare_replica_directory(const NodeSpec& spec, const NodeAssignment& node) const {
   try {
-    const Path directory = directory_ / "journal" / spec.name;
-    if (node.number == node.move_number) rename_abandoned_replica(directory);
-    if (node.has_served) record_served_replica(directory_, spec.name);
-    if (node.scope == ReplicaScope::kSeparateMachines && !has_replica_served(directory_, spec.name))
-      create_empty_replica(directory);
-    if (node.accepts_lost_commits && !std::filesystem::exists(directory))
-      create_rebuilt_replica(directory, node.move_number);
+    storage_->prepare_replica(spec, node);
   } catch (const std::exception& error) {
     log_error("{}", error.what());  // The replica fails on such a disk too.
   }
@@ -196,7 +193,7 @@ void LaunchMember::prepare_replica_directory(const NodeSpec& spec, const NodeAss
 void LaunchMember::stop_nodes() {
   dependency_timer_.cancel();
   placement_retry_timer_.cancel();
-  if (!std::exchange(is_stopping_, true)) supervisor_.stop_nodes();
+  if (!std::exchange(is_stopping_, true)) runner_->stop_nodes();
 }
 
 void LaunchMember::handle_event(const MachineEvent& event) {
@@ -210,8 +207,10 @@ void LaunchMember::handle_event(const MachineEvent& event) {
                                    get_monotonic_time());
   }
   const Timestamp tape_time = report != nullptr ? 0 : std::max(ledger_.get_live_tape_time(), peer_.get_tape_time());
-  if (ledger_.handle_event(event, tape_time) && !health_timer_.is_scheduled())
-    health_timer_.schedule_once(kHealthReportDelay);
+  const bool has_changed = ledger_.handle_event(event, tape_time);
+  if (has_changed && !health_timer_.is_scheduled())
+    health_timer_.schedule_once(plan_.setup.settings.health_report_delay);
+  if (has_changed || (report != nullptr && !report->status.sealed_sessions.empty())) handlers_.on_news();
 }
 
 MachineHealth LaunchMember::get_health() {
@@ -222,18 +221,16 @@ MachineHealth LaunchMember::get_health() {
   health.saved_placement_version = saved_placement_version_;
   health.broken_links = broken_links_;
   health.awaited_nodes = awaited_nodes_;
-  health.load = load_meter_->get_load();
+  health.load = monitor_->get_load();
   health.is_leaving = is_leaving_;
   health.core_count = core_count_;
   if (membership_change_ &&
       membership_change_->previous_change_count >= peer_.get_configuration().membership_change_count)
     health.membership_change = membership_change_;
   session_load_meter_.complete_health(health, get_monotonic_time());
-  std::error_code error;
-  if (const std::filesystem::space_info space = std::filesystem::space(directory_, error); !error) {
-    health.disk_size = space.capacity;
-    health.free_disk_size = space.available;
-  }
+  const std::filesystem::space_info space = storage_->read_space();
+  health.disk_size = space.capacity;
+  health.free_disk_size = space.available;
   return health;
 }
 
@@ -246,7 +243,7 @@ void LaunchMember::disconnect_isolated_clients() {
   if (was_isolated || !is_isolated_ || plan_.cluster.record.kind != RunKind::kServe) return;
   for (const NodeProgress* node : ledger_.list_nodes()) {
     if (peer_.get_configuration().get_spec(plan_.setup, node->health.index).role == Role::kGateway)
-      supervisor_.inject_fault({node->health.index, FaultAction::kKill});
+      runner_->inject_fault({node->health.index, FaultAction::kKill});
   }
 }
 
@@ -258,7 +255,7 @@ void LaunchMember::update_dependencies() {
     if (index && configuration.nodes[*index].machine != client)
       links.insert({client, *index, configuration.nodes[*index].number});
   };
-  for (const auto& [local, remote] : tcp_monitor_.list_stalled_connections()) {
+  for (const auto& [local, remote] : monitor_->list_stalled_connections()) {
     add_link(machine_, remote);
     const auto client = std::ranges::find(plan_.agents, remote.address, &Endpoint::address);
     if (client != plan_.agents.end()) add_link(client - plan_.agents.begin(), local);

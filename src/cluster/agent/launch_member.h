@@ -1,14 +1,10 @@
 // This machine's part in one launch: it makes its nodes match the configuration, and reports their health and progress.
 #pragma once
 
-#include "base/parallel.h"
-#include "cluster/agent/launch_plan.h"
-#include "cluster/agent/load_meter.h"
 #include "cluster/agent/node_ledger.h"
+#include "cluster/agent/platform.h"
 #include "cluster/agent/session_load_meter.h"
 #include "cluster/controller/control_peer.h"
-#include "cluster/supervisor/supervisor.h"
-#include "io/network/tcp_monitor.h"
 
 namespace lomond {
 
@@ -39,11 +35,12 @@ class LaunchMember final : PeerEnvironment {
   MachineProgress collect_progress(Cursor& cursor) const;
   // Of this machine's nodes, until the launch stops.
   double sum_planned_load() const;
-  void note_uncounted_work() { load_meter_->note_uncounted_work(); }
+  void note_uncounted_work() { monitor_->note_uncounted_work(); }
 
   const ControlPeer& get_peer() const { return peer_; }
   const NodeLedger& get_ledger() const { return ledger_; }
-  const MachineLoad& get_load() const { return load_meter_->get_load(); }
+  const MachineLoad& get_load() const { return monitor_->get_load(); }
+  const RunStorage& get_storage() const { return *storage_; }
   bool is_stopping() const { return is_stopping_; }
   bool has_stopped() const { return has_stopped_; }
 
@@ -64,12 +61,12 @@ class LaunchMember final : PeerEnvironment {
   LaunchPlan& plan_;
   const MachineIndex machine_;
   const MachineIncarnation incarnation_;
-  const Path directory_;
+  const std::unique_ptr<RunStorage> storage_;
   const Handlers handlers_;
   const bool has_tape_;
-  const std::uint32_t core_count_ = get_core_count();
-  NodeLedger ledger_;
-  Supervisor supervisor_;
+  const std::uint32_t core_count_ = get_platform().count_cores();
+  NodeLedger ledger_{[] { return get_platform().read_usage(); }};
+  const std::unique_ptr<NodeRunner> runner_;
   ControlPeer peer_;
   std::vector<PeerMessage> own_messages_;
   Timestamp advance_time_ = get_monotonic_time();
@@ -77,10 +74,9 @@ class LaunchMember final : PeerEnvironment {
   Timer health_timer_;
   Timer dependency_timer_;
   Timer placement_retry_timer_;
-  std::optional<LoadMeter> load_meter_;  // Absent in a local run.
+  std::unique_ptr<MachineMonitor> monitor_;  // Absent in a local run.
   SessionLoadMeter session_load_meter_{plan_.cluster.record.spec};
   std::optional<MembershipChange> membership_change_;
-  TcpMonitor tcp_monitor_;
   std::vector<BrokenLink> broken_links_;
   std::vector<NodeIndex> awaited_nodes_;
   AssignmentNumber saved_placement_version_ = 0;

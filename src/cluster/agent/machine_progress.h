@@ -52,9 +52,4 @@ struct MachineProgress {
   std::optional<MachineMeasurement> measurement;
 };
 
-// The launcher receives at most 500 messages a second, whatever the number of machines.
-constexpr Duration get_progress_interval(std::size_t machine_count) {
-  return std::max(10 * kMillisecond, static_cast<Duration>(machine_count) * 2 * kMillisecond);
-}
-
 }  // namespace lomond

@@ -141,7 +141,7 @@ void NodeLedger::collect_changes(Cursor& cursor, Duration interval, MachineProgr
   }
   if (progress.has_stopped || (!progress.counters.empty() && now >= cursor.next_measurement_time)) {
     cursor.next_measurement_time = now + kMinMeasurementInterval;
-    progress.measurement = {now - start_time_, read_machine_usage(), hop_latencies_};
+    progress.measurement = {now - start_time_, read_usage_(), hop_latencies_};
     progress.measurement->usage.add_usage(start_usage_, -1);
   }
   if (progress.has_stopped || now >= cursor.next_session_time) {

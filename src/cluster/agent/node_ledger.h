@@ -18,6 +18,8 @@ class NodeLedger {
     Timestamp next_session_time = 0;
   };
 
+  explicit NodeLedger(std::function<MachineUsage()> read_usage) : read_usage_(std::move(read_usage)) {}
+
   // Replaces the entry of an earlier assignment. Its counters remain.
   void add_node(const NodeSpec& spec, const NodeHealth& health);
   void remove_node(NodeIndex index);
@@ -54,7 +56,8 @@ class NodeLedger {
   std::map<std::string, SessionTotals> session_totals_;  // By stream.
   HopLatencies hop_latencies_;
   const Timestamp start_time_ = get_monotonic_time();
-  const MachineUsage start_usage_ = read_machine_usage();
+  const std::function<MachineUsage()> read_usage_;
+  const MachineUsage start_usage_ = read_usage_();
 };
 
 }  // namespace lomond

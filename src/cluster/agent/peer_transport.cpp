@@ -1,6 +1,7 @@
 #include "cluster/agent/peer_transport.h"
 
 #include "base/log.h"
+#include "cluster/agent/platform.h"
 
 namespace lomond {
 namespace {
@@ -79,8 +80,8 @@ void PeerTransport::queue_request(MachineIndex machine, const PeerRequest& reque
     AgentConnection::Handlers handlers{
         handle_connection, [this, machine](ByteSpan frame) { handle_reply(machine, decode_agent_reply(frame)); }};
     link.connection = may_use_relay ? router_.connect_to_machine(machine, plan_.agents[machine], std::move(handlers))
-                                    : get_socket_transport().connect_to_agent(loop_, plan_.agents[machine], secret_,
-                                                                              std::move(handlers));
+                                    : get_platform().get_transport().connect_to_agent(loop_, plan_.agents[machine],
+                                                                                      secret_, std::move(handlers));
   }
   send_requests(link);
 }

@@ -5,6 +5,7 @@
 
 #include "base/diagnostic.h"
 #include "base/log.h"
+#include "cluster/agent/platform.h"
 #include "cluster/supervisor/control_intervals.h"
 #include "io/process.h"
 
@@ -43,7 +44,7 @@ RemoteMachine::RemoteMachine(EventLoop& loop, const MachineSpec& spec, const Sec
                              const AgentRequest& first_request, Duration loss_timeout, Handlers handlers)
     : RemoteMachine(loop, first_request, loss_timeout, std::move(handlers)) {
   connection_ =
-      get_socket_transport().connect_to_agent(loop, resolve_machine(spec), secret, make_connection_handlers());
+      get_platform().get_transport().connect_to_agent(loop, resolve_machine(spec), secret, make_connection_handlers());
 }
 
 RemoteMachine::RemoteMachine(EventLoop& loop, RelayRouter& router, MachineIndex machine, Endpoint endpoint,
@@ -120,7 +121,7 @@ void query_machines(const ClusterFile& cluster, const AgentRequest& request,
   }
   for (Duration elapsed = 0; answering_machines.size() < machines.size() && !is_done(elapsed);) {
     const Timestamp start_time = get_monotonic_time();
-    loop.run_once();
+    get_platform().wait_for_events(loop);
     // Heartbeats wake the loop, so a longer pass is a stall of this process, as when it first hashes its program.
     elapsed += std::min(get_monotonic_time() - start_time, kMaxMachineHeartbeatInterval + kMaxClockStep);
   }

@@ -41,6 +41,11 @@ struct LaunchSetup {
   ControlSettings settings;
 
   bool can_recompute() const { return streams && streams->is_recomputable; }
+  // Between a machine's periodic messages to the launcher.
+  Duration get_progress_interval() const {
+    return std::max(settings.launcher_poll_interval, std::ssize(machines) * settings.progress_interval_per_machine);
+  }
+
   // Returns whether two replicas on these machines are no quorum.
   bool are_colocated(MachineIndex first, MachineIndex second) const {
     return !is_local && is_same_machine(machines, first, second);

@@ -39,7 +39,8 @@ struct ControlTimeouts {
   constexpr Duration get_pause_timeout() const { return get_silence_timeout(); }
 };
 
-// The thresholds of the policies. The simulation draws other values, so that no promise depends on these.
+// The thresholds of the policies, and the timing of launchers and agents. The simulation draws other values, so that no
+// promise depends on these.
 struct ControlSettings {
   // A machine must be slow for this long. It exceeds a burst of the feed and the start of a host's workers.
   Duration min_slow_duration = 5 * kSecond;
@@ -78,6 +79,20 @@ struct ControlSettings {
   Duration relay_timeout = 300 * kMillisecond;
   // Between attempts to replace direct connections by relayed ones.
   Duration relay_return_interval = 5 * kSecond;
+
+  // Collects the changes of nodes that start together.
+  Duration health_report_delay = 5 * kMillisecond;
+  // A check can take milliseconds. This does not divide the heartbeat interval, so that it delays few round trips.
+  Duration dependency_check_interval = 310 * kMillisecond;
+  // The launcher receives 500 periodic messages a second, whatever the number of machines.
+  Duration progress_interval_per_machine = 2 * kMillisecond;
+  // It bounds the delay of a verdict's start and of an injected fault.
+  Duration launcher_poll_interval = 10 * kMillisecond;
+  // Each update rewrites status.bin and the progress line.
+  Duration min_status_interval = 100 * kMillisecond;
+  Duration cluster_file_poll_interval = 250 * kMillisecond;
+  // A program that writes the cluster file in several parts finishes within this time.
+  Duration cluster_file_settle_time = kSecond;
 };
 
 }  // namespace lomond

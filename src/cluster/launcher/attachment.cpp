@@ -195,7 +195,9 @@ LaunchSearch find_running_layout(RunSpec& spec, RunKind kind, const Path& cluste
     spec.strategies[index].rejection = running_spec.strategies[index].rejection;
   }
   cluster.machines = plan.setup.machines;
-  return {.layout = ClusterLayout{cluster, plan.setup.topology, plan.planned_machines, plan.number, tape},
+  return {.layout =
+              ClusterLayout{
+                  cluster, plan.setup.topology, plan.planned_machines, plan.number, tape, {}, plan.setup.settings},
           .has_found_launch = true};
 }
 

@@ -1,8 +1,8 @@
 // Starts a launch in three steps: ask each machine what it has of the run, let it join, and send the configuration.
 #include <deque>
 
-#include "base/hash.h"
 #include "base/log.h"
+#include "cluster/agent/platform.h"
 #include "cluster/agent/remote_machine.h"
 #include "cluster/controller/first_configuration.h"
 #include "cluster/launcher/abandonment.h"
@@ -28,8 +28,8 @@ class ClusterDeployment final : public Deployment {
     for (const MachineSpec& machine : plan_.setup.machines)
       plan_.agents.push_back(find_agent(machine).value_or(Endpoint{}));
     connect_new_machines();
-    cluster_file_timer_.schedule_periodic(kClusterFilePollInterval);
-    plan_.launcher_id = hash_bytes(generate_key());
+    cluster_file_timer_.schedule_periodic(plan_.setup.settings.cluster_file_poll_interval);
+    plan_.launcher_id = get_platform().draw_random_bits();
     plan_.launcher_directory = identify_output_directory();
     plan_.number = arguments_.layout.running_launch;
     if (plan_.number != 0) step_ = Step::kRunning;

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/log.h"
-#include "cluster/supervisor/control_intervals.h"
 
 namespace lomond {
 namespace {
@@ -23,7 +22,7 @@ std::optional<MembershipChange> ClusterFileWatcher::poll_change(const LaunchPlan
   if (std::string content = read_file_or_nothing(path_); content != content_) {
     content_ = std::move(content);
     edit_time_ = get_monotonic_time();
-  } else if (edit_time_ && get_monotonic_time() - *edit_time_ >= kClusterFileSettleTime) {
+  } else if (edit_time_ && get_monotonic_time() - *edit_time_ >= plan.setup.settings.cluster_file_settle_time) {
     edit_time_.reset();
     load_edit(launch_machines);
   }

@@ -9,7 +9,7 @@ class ClusterFileWatcher {
  public:
   explicit ClusterFileWatcher(Path path);
 
-  // Call it periodically. An edit counts once the file is valid and has not changed for kClusterFileSettleTime.
+  // Call it periodically. An edit counts once the file is valid and has not changed for cluster_file_settle_time.
   // Returns nullopt if the configuration has the file's machines.
   std::optional<MembershipChange> poll_change(const LaunchPlan& plan, const Configuration& configuration);
 

@@ -1,6 +1,7 @@
 // Derives a run's node counts and first placement from its machines and its strategies' instruments.
 #pragma once
 
+#include "cluster/controller/control_timeouts.h"
 #include "cluster/placement/load_model.h"
 #include "cluster/placement/placement.h"
 #include "spec/tape_identity.h"
@@ -23,6 +24,7 @@ struct ClusterLayout {
   std::shared_ptr<const TapeFile> tape;  // No machine needs to have its file.
 
   std::optional<StrategyBatch> batch;  // Unset if the launch has all strategies.
+  ControlSettings settings;
 };
 
 // Sets previous_step_count of the strategies that the run in previous_directory has. A damaged run sets none.

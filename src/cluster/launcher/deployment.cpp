@@ -1,5 +1,6 @@
 #include "cluster/launcher/deployment.h"
 
+#include "base/hash.h"
 #include "base/log.h"
 #include "book/selection_union.h"
 #include "cluster/agent/credentials.h"
@@ -70,7 +71,8 @@ Deployment::Deployment(Arguments arguments) : arguments_(std::move(arguments)) {
                      record.cluster_file.empty(),
                      record.cluster_file.empty() ? std::nullopt : std::optional(make_stream_layout(record)),
                      record.spec.clock == ClockMode::kVirtual,
-                     !record.spec.cluster.is_unicast},
+                     !record.spec.cluster.is_unicast,
+                     layout.settings},
            .planned_machines = layout.placement,
            .output_directory = arguments_.archive.get_directory(),
            .spec_text_hash = hash_bytes(to_bytes(record.spec.text)),

@@ -12,6 +12,7 @@ class FaultSchedule {
 
   // Returns each fault once, when it is due. `progress` and tape_time are those of the live path.
   std::vector<InjectFault> take_due_faults(double progress, Timestamp tape_time, Timestamp now);
+  bool has_pending_faults() const { return !pending_.empty(); }
 
  private:
   struct PendingFault {

@@ -6,55 +6,64 @@
 
 #include "base/diagnostic.h"
 #include "base/log.h"
+#include "base/planted_bug.h"
+#include "cluster/agent/platform.h"
 #include "cluster/launcher/fault_schedule.h"
 #include "cluster/launcher/progress/profile_recorder.h"
 #include "cluster/launcher/progress/run_tracker.h"
 #include "cluster/launcher/progress/seal_tracker.h"
-#include "cluster/supervisor/control_intervals.h"
-#include "io/process.h"
+#include "cluster/launcher/progress/status_publisher.h"
 
 namespace lomond {
 namespace {
 
-// What the launches of earlier batches have left.
+bool have_sessions_ended(const Configuration& configuration) {
+  return configuration.phase == RunPhase::kFinished || configuration.phase == RunPhase::kSuspended;
+}
+
+// What earlier launches have left.
 struct LaunchHistory {
-  Timestamp start_time = get_monotonic_time();
-  std::string suspension;  // The first.
   RunTracker::History tracker;
   ProfileRecorder::History profile;
 };
 
-// Runs one batch of strategies.
+// Follows one launch, whose strategies it counts from 0.
 class Launcher {
  public:
-  Launcher(const RunArchive& archive, const ClusterLayout& layout, std::span<const std::string> abandoned_disks,
-           const RunObserver& observer, LaunchHistory history)
-      : archive_(archive),
-        observer_(observer),
-        batch_(layout.batch.value_or(StrategyBatch{0, archive.get_spec().strategies.size()})),
-        run_start_time_(history.start_time),
-        suspension_(std::move(history.suspension)),
-        is_attached_(layout.running_launch != 0),
-        signals_(watch_signals(loop_, {SIGINT, SIGTERM}, [this] { is_interrupted_ = true; })),
-        deployment_((archive.get_record().cluster_file.empty() ? deploy_locally : deploy_on_cluster)(
-            {loop_, archive, layout, abandoned_disks, std::bind_front(&Launcher::handle_progress, this)})),
+  struct Arguments {
+    const RunArchive& archive;
+    const ClusterLayout& layout;
+    std::span<const std::string> abandoned_disks;
+    FaultConfig faults;
+    RunObserver observer;
+    StatusPublisher& publisher;
+  };
+
+  Launcher(const Arguments& arguments, LaunchHistory history)
+      : archive_(arguments.archive),
+        observer_(arguments.observer),
+        publisher_(arguments.publisher),
+        is_attached_(arguments.layout.running_launch != 0),
+        signals_(get_platform().watch_stop_requests(loop_, [this] { is_interrupted_ = true; })),
+        deployment_((archive_.get_record().cluster_file.empty() ? deploy_locally : deploy_on_cluster)(
+            {loop_, archive_, arguments.layout, arguments.abandoned_disks,
+             std::bind_front(&Launcher::handle_progress, this)})),
         tracker_(deployment_->get_launch_plan(), configuration_, std::move(history.tracker)),
-        profile_(deployment_->get_launch_plan(), configuration_, tracker_, archive.get_directory(),
+        profile_(deployment_->get_launch_plan(), configuration_, tracker_, archive_.get_directory(),
                  std::move(history.profile)),
-        // A second loss of a disk could precede the recovery from the first.
-        faults_(batch_.first_index == 0 ? archive.get_spec().faults : FaultConfig(), layout.topology),
-        seals_(layout.topology) {
+        faults_(arguments.faults, setup_.topology),
+        seals_(setup_.topology) {
     status_.launcher_pid = getpid();
-    for (const NodeSpec& node : layout.topology) status_.nodes.push_back({node.name, node.role});
-    if (layout.running_launch == 0) return;
-    for (const Annotation& annotation : archive.read_annotations())
+    for (const NodeSpec& node : setup_.topology) status_.nodes.push_back({node.name, node.role});
+    if (!is_attached_ || is_bug_planted("repeat_annotations")) return;
+    for (const Annotation& annotation : archive_.read_annotations())
       stored_annotations_.emplace(annotation.time, annotation.text);
   }
 
-  // Returns the run's last status, or nullopt if the next batch must follow.
-  std::optional<RunStatus> run_to_end() {
+  // Returns the last configuration, once the launch has ended or was interrupted, and its nodes have stopped.
+  const Configuration& run_to_end() {
     Timer status_timer(loop_, [this] { publish_status(); });
-    status_timer.schedule_periodic(std::max(kMinStatusInterval, get_progress_interval(setup_.machines.size())));
+    status_timer.schedule_periodic(std::max(setup_.settings.min_status_interval, setup_.get_progress_interval()));
     publish_status();
     poll_until([this] {
       follow_run();
@@ -62,53 +71,35 @@ class Launcher {
     });
     stop_nodes();
     follow_run();
-    const RunPhase phase = configuration_.phase;
-    if (phase == RunPhase::kSuspended && suspension_.empty()) suspension_ = configuration_.suspensions.front().reason;
-    const bool has_batch_ended = have_sessions_ended();
-    if (has_batch_ended && !is_last_batch() && !is_interrupted_) return std::nullopt;
-    const bool has_run_ended = has_batch_ended && is_last_batch();
-    status_.state = has_run_ended && suspension_.empty() ? "judging" : "interrupted";
-    if (phase == RunPhase::kFinished) status_.progress = 1;
+    return configuration_;
+  }
+
+  RunStatus publish_last_status(std::string state) {
+    status_.state = std::move(state);
+    if (configuration_.phase == RunPhase::kFinished) status_.progress = 1;
     status_.session_timings = tracker_.list_session_timings();
     RunStatus status = publish_status();
-    if (is_terminal_) print_diagnostic("\r\33[K");
-    if (phase == RunPhase::kRejected) throw InputError("{}", configuration_.failure);
-    if (phase == RunPhase::kFailed) throw Error("{}", configuration_.failure);
-    if (has_run_ended && !suspension_.empty())
-      throw SuspensionError("{}; the same command resumes the run", suspension_);
-    if (!has_run_ended && archive_.get_record().kind != RunKind::kServe)
-      throw Error("interrupted; the same command resumes the run");
+    publisher_.clear_progress_line();
     return status;
   }
 
   LaunchHistory take_history() {
     ProfileRecorder::History profile = profile_.take_history(get_monotonic_time());
-    return {run_start_time_, suspension_, tracker_.take_history(), std::move(profile)};
+    return {tracker_.take_history(), std::move(profile)};
   }
 
   void release_run() { deployment_->close_launch(); }
+  bool is_interrupted() const { return is_interrupted_; }
 
  private:
-  bool have_sessions_ended() const {
-    return configuration_.phase == RunPhase::kFinished || configuration_.phase == RunPhase::kSuspended;
-  }
-
-  bool is_last_batch() const { return batch_.first_index + batch_.size == archive_.get_spec().strategies.size(); }
-
-  double convert_to_run_progress(double batch_progress) const {
-    if (batch_.first_index == 0 && is_last_batch()) return batch_progress;
-    return (static_cast<double>(batch_.first_index) + batch_progress * static_cast<double>(batch_.size)) /
-           static_cast<double>(archive_.get_spec().strategies.size());
-  }
-
   void poll_until(const std::function<bool()>& is_done) {
     bool has_ended = false;
     Timer poll_timer(loop_, [&] {
       deployment_->advance_launch();
       has_ended = is_done();
     });
-    poll_timer.schedule_periodic(kLauncherPollInterval);
-    while (!has_ended) loop_.run_once();
+    poll_timer.schedule_periodic(setup_.settings.launcher_poll_interval);
+    while (!has_ended) get_platform().wait_for_events(loop_);
   }
 
   // The controller passes the request on to machines that the launcher cannot reach.
@@ -128,8 +119,6 @@ class Launcher {
         timeout = std::min(timeout, 2 * elapsed + setup_.timeouts.get_silence_timeout());
       return running_machines.empty() || elapsed >= timeout;
     });
-    if (configuration_.phase != RunPhase::kFinished || !observer_.on_finish || !is_last_batch() || !suspension_.empty())
-      release_run();
   }
 
   std::set<MachineIndex> list_running_machines() const {
@@ -167,8 +156,8 @@ class Launcher {
     for (const MachineNote& note : tracker_.add_progress(machine, progress, get_monotonic_time())) {
       std::visit(Overloaded{[&](const Annotation& annotation) { store_annotation(annotation); },
                             [&](const Warning& warning) {
-                              print_diagnostic("{}warning: {}\n", is_terminal_ ? "\r\33[K" : "",
-                                               warning.annotation.text);
+                              publisher_.clear_progress_line();
+                              print_diagnostic("warning: {}\n", warning.annotation.text);
                               store_annotation(warning.annotation);
                             },
                             [&](const SessionAssignment& session) {
@@ -188,14 +177,13 @@ class Launcher {
     const LaunchNumber launch_number = get_launch_number(configuration_.version);
     if (std::exchange(launch_number_, launch_number) != launch_number) incident_count_ = 0;
     for (; incident_count_ < configuration_.incidents.size(); ++incident_count_) {
-      if (is_terminal_) print_diagnostic("\r\33[K");
+      publisher_.clear_progress_line();
       log_info("{}", configuration_.incidents[incident_count_].text);
       store_annotation(configuration_.incidents[incident_count_]);
     }
-    if (std::exchange(observed_version_, configuration_.version) != configuration_.version &&
-        observer_.on_configuration)
+    if (std::exchange(observed_version_, configuration_.version) != configuration_.version)
       observer_.on_configuration(*deployment_);
-    if (observer_.on_strategy_sealed) announce_sealed_strategies();
+    announce_sealed_strategies();
     if (configuration_.version == 0 || configuration_.phase != RunPhase::kRunning || is_interrupted_) return;
     announce_readiness();
     inject_due_faults();
@@ -203,20 +191,18 @@ class Launcher {
 
   // A seal does not tell whether it precedes a rebuild, so after one, only the end of all sessions proves it.
   void announce_sealed_strategies() {
-    if (!configuration_.rebuilt_groups.empty() && !std::exchange(has_rebuilt_group_, true)) {
+    if (!configuration_.rebuilt_groups.empty() && !std::exchange(has_rebuilt_group_, true))
       seals_.restore_taken_strategies();
-      if (observer_.on_rebuild) observer_.on_rebuild();
-    }
-    if (!configuration_.is_tape_journalled || (has_rebuilt_group_ && !have_sessions_ended())) return;
+    if (!configuration_.is_tape_journalled || (has_rebuilt_group_ && !have_sessions_ended(configuration_))) return;
     for (const std::uint32_t index : seals_.take_sealed_strategies())
-      observer_.on_strategy_sealed(batch_.first_index + index, sealing_machines_.at(index));
+      observer_.on_strategy_sealed(index, sealing_machines_.at(index));
   }
 
   void announce_readiness() {
     if (ready_version_ == configuration_.version || !tracker_.are_nodes_ready()) return;
     const AssignmentNumber previous_version = std::exchange(ready_version_, configuration_.version);
-    if (previous_version == 0 && batch_.first_index == 0)
-      get_counter("startup_ms") = (get_monotonic_time() - start_time_) / kMillisecond;
+    if (Counter& startup_time = get_counter("startup_ms"); startup_time == 0)
+      startup_time = (get_monotonic_time() - start_time_) / kMillisecond;
     const auto has_moved = [&](const NodeAssignment& node) { return node.number > previous_version; };
     if (!observer_.on_ready || std::ranges::none_of(configuration_.nodes, has_moved)) return;
     publish_status();
@@ -224,6 +210,7 @@ class Launcher {
   }
 
   void inject_due_faults() {
+    if (!faults_.has_pending_faults()) return;
     for (; started_node_count_ < setup_.topology.size(); ++started_node_count_) {
       const MachineIndex machine = configuration_.nodes[started_node_count_].machine;
       if (machine != kNoMachine && deployment_->is_reachable(machine) &&
@@ -247,37 +234,20 @@ class Launcher {
     status_.elapsed_seconds = static_cast<double>(now - start_time_ + 1) / kSecond;
     tracker_.update_status(status_);
     RunStatus status = status_;
-    status.elapsed_seconds = static_cast<double>(now - run_start_time_ + 1) / kSecond;
-    status.progress = convert_to_run_progress(status_.progress);
-    status.remaining_seconds = status.progress > 0 ? status.elapsed_seconds * (1 / status.progress - 1) : 0;
     CounterTotals totals = tracker_.sum_counters();
     add_counters(totals, read_counters());
     status.counters = list_counters(totals);
-    try {
-      write_run_status(archive_.get_directory(), status);
-      profile_.update_profile(status, convert_to_run_progress(tracker_.get_median_progress()), now);
-    } catch (const std::exception& error) {
-      if (!std::exchange(has_status_error_, true)) log_error("`lomond status` may be out of date: {}", error.what());
-    }
-
-    // Unlike fmt::print, std::fputs does not throw if the log's disk is full.
-    if (is_terminal_) {
-      std::fputs(fmt::format("\r{}\33[K", format_progress_line(status)).c_str(), stderr);
-    } else if (now - last_logged_time_ >= kLoggedProgressInterval) {
-      last_logged_time_ = now;
-      std::fputs((format_progress_line(status) + '\n').c_str(), stderr);
-    }
+    publisher_.publish_status(status, [&] {
+      profile_.update_profile(status, publisher_.convert_to_run_progress(tracker_.get_median_progress()), now);
+    });
     return status;
   }
 
   const RunArchive& archive_;
-  const RunObserver& observer_;
-  const StrategyBatch batch_;
-  const Timestamp run_start_time_;
-  std::string suspension_;
+  const RunObserver observer_;
+  StatusPublisher& publisher_;
   const bool is_attached_;
   const Timestamp start_time_ = get_monotonic_time();
-  const bool is_terminal_ = isatty(STDERR_FILENO) != 0;
   EventLoop loop_;
   FileDescriptor signals_;
   const std::unique_ptr<Deployment> deployment_;
@@ -290,16 +260,76 @@ class Launcher {
   std::map<std::uint32_t, std::string> sealing_machines_;  // By strategy.
   // Those that an earlier launcher of the same launch has stored, and that the machines will repeat.
   std::multiset<std::pair<Timestamp, std::string>> stored_annotations_;
-  RunStatus status_;  // Of this batch.
+  RunStatus status_;  // Of this launch.
   LaunchNumber launch_number_ = 0;
   std::size_t incident_count_ = 0;
   NodeIndex started_node_count_ = 0;
   AssignmentNumber observed_version_ = 0;
   AssignmentNumber ready_version_ = 0;  // The last configuration whose nodes were all ready.
-  Timestamp last_logged_time_ = start_time_ - (start_time_ - run_start_time_) % kLoggedProgressInterval;
   bool has_rebuilt_group_ = false;
-  bool has_status_error_ = false;
   bool is_interrupted_ = false;
+};
+
+// Runs one launch for each batch of strategies.
+class BatchLoop {
+ public:
+  BatchLoop(const RunArchive& archive, const ClusterLayout& layout, const RunObserver& observer)
+      : archive_(archive), layout_(layout), observer_(observer) {}
+
+  RunStatus run_batches(std::span<const std::string> abandoned_disks) {
+    const Configuration* last = &run_batch(abandoned_disks, archive_.get_spec().faults);
+    while (have_sessions_ended(*last) && !is_last_batch() && !launcher_->is_interrupted()) {
+      launcher_->release_run();
+      history_ = std::exchange(launcher_, nullptr)->take_history();
+      advance_to_next_batch(layout_, archive_.get_spec());
+      // A second loss of a disk could precede the recovery from the first.
+      last = &run_batch({}, {});
+    }
+    return end_run(*last);
+  }
+
+  void release_run() { launcher_->release_run(); }
+
+ private:
+  bool is_last_batch() const {
+    return !layout_.batch || layout_.batch->first_index + layout_.batch->size == archive_.get_spec().strategies.size();
+  }
+
+  const Configuration& run_batch(std::span<const std::string> abandoned_disks, const FaultConfig& faults) {
+    RunObserver observer = observer_;
+    if (const std::optional<StrategyBatch> batch = layout_.batch) {
+      publisher_.begin_batch(batch->first_index, batch->size, archive_.get_spec().strategies.size());
+      observer.on_strategy_sealed = [this, batch](std::size_t index, const std::string& machine_name) {
+        observer_.on_strategy_sealed(batch->first_index + index, machine_name);
+      };
+    }
+    launcher_ = std::make_unique<Launcher>(
+        Launcher::Arguments{archive_, layout_, abandoned_disks, faults, std::move(observer), publisher_},
+        std::move(history_));
+    const Configuration& last = launcher_->run_to_end();
+    if (last.phase == RunPhase::kSuspended && suspension_.empty()) suspension_ = last.suspensions.front().reason;
+    return last;
+  }
+
+  RunStatus end_run(const Configuration& last) {
+    const bool has_ended = have_sessions_ended(last) && is_last_batch();
+    const bool has_finished = has_ended && suspension_.empty();
+    if (!has_finished || !observer_.on_finish) release_run();
+    RunStatus status = launcher_->publish_last_status(has_finished ? "judging" : "interrupted");
+    if (last.phase == RunPhase::kRejected) throw InputError("{}", last.failure);
+    if (last.phase == RunPhase::kFailed) throw Error("{}", last.failure);
+    if (has_ended && !has_finished) throw SuspensionError("{}; the same command resumes the run", suspension_);
+    if (!has_ended && archive_.get_record().kind != RunKind::kServe) throw InterruptionError();
+    return status;
+  }
+
+  const RunArchive& archive_;
+  ClusterLayout layout_;
+  const RunObserver observer_;
+  StatusPublisher publisher_{archive_.get_directory()};
+  LaunchHistory history_;
+  std::string suspension_;  // The first.
+  std::unique_ptr<Launcher> launcher_;
 };
 
 }  // namespace
@@ -311,18 +341,11 @@ RunStatus run_cluster(const RunArchive& archive, const ClusterLayout& layout,
   if (layout.batch)
     print_diagnostic("Running {} strategies in batches of {}.\n", archive.get_spec().strategies.size(),
                      layout.batch->size);
-  auto launcher = std::make_shared<Launcher>(archive, layout, abandoned_disks, observer, LaunchHistory());
-  std::optional<RunStatus> status = launcher->run_to_end();
-  ClusterLayout batch_layout = layout;
-  for (; !status; status = launcher->run_to_end()) {
-    LaunchHistory history = std::exchange(launcher, nullptr)->take_history();
-    advance_to_next_batch(batch_layout, archive.get_spec());
-    launcher =
-        std::make_shared<Launcher>(archive, batch_layout, std::span<const std::string>(), observer, std::move(history));
-  }
-  if (observer.on_finish) observer.on_finish([launcher] { launcher->release_run(); });
+  const auto batches = std::make_shared<BatchLoop>(archive, layout, observer);
+  RunStatus status = batches->run_batches(abandoned_disks);
+  if (observer.on_finish) observer.on_finish([batches] { batches->release_run(); });
   pthread_sigmask(SIG_SETMASK, &mask, nullptr);
-  return *status;
+  return status;
 }
 
 }  // namespace lomond

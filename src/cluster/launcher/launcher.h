@@ -8,16 +8,15 @@ namespace lomond {
 
 // Each member is optional, and is called on the launcher's thread.
 struct RunObserver {
-  // For each configuration that the launcher learns.
-  std::function<void(const Deployment&)> on_configuration;
+  // For each configuration that the launcher learns. The first with a rebuilt journal group, which may have lost sealed
+  // streams, revokes all earlier calls of on_strategy_sealed. The next ones follow the end of the last session.
+  std::function<void(const Deployment&)> on_configuration = [](const Deployment&) {};
   // When every node has been ready, and again whenever a node has moved.
   std::function<void(const Deployment&)> on_ready;
   // Once per strategy, after its sessions, its checks and the feed are sealed. The last of its sessions ended on
   // machine_name.
-  std::function<void(std::size_t strategy_index, const std::string& machine_name)> on_strategy_sealed;
-  // At the first rebuild of a journal group, which may have lost sealed streams. It revokes all earlier calls of
-  // on_strategy_sealed. The next ones follow the end of the last session.
-  std::function<void()> on_rebuild;
+  std::function<void(std::size_t strategy_index, const std::string& machine_name)> on_strategy_sealed =
+      [](std::size_t, const std::string&) {};
   // The machines keep a finished run ready for another launcher to attach, until it is released. If this is set, it
   // receives the function that does so, and should call it once the results are written.
   std::function<void(std::function<void()> release_run)> on_finish;
@@ -29,8 +28,14 @@ class SuspensionError : public Error {
   using Error::Error;
 };
 
+// After a stop request, to this command or to a machine of its run.
+class InterruptionError : public Error {
+ public:
+  InterruptionError() : Error("interrupted; the same command resumes the run") {}
+};
+
 // Launches each batch of strategies in turn. Returns after every stream is sealed and the nodes have stopped. Throws
-// Error if the run is interrupted or a node keeps failing; the same call then resumes it. An interrupt is the normal
+// InterruptionError, or Error if a node keeps failing; the same call then resumes it. An interrupt is the normal
 // end of `lomond serve`, so it returns then too. abandoned_disks holds the values of --abandon-disk.
 RunStatus run_cluster(const RunArchive& archive, const ClusterLayout& layout,
                       std::span<const std::string> abandoned_disks, const RunObserver& observer);

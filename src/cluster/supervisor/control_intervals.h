@@ -1,4 +1,4 @@
-// The fixed intervals of launchers, agents and supervisors. ControlTimeouts has those that follow failure_timeout.
+// The fixed intervals of launchers, agents and supervisors. control_timeouts.h has those that vary.
 #pragma once
 
 #include "cluster/controller/control_timeouts.h"
@@ -8,24 +8,12 @@ namespace lomond {
 // Hashing a tape takes seconds or minutes, and overlaps the run.
 constexpr Duration kTapeHashPollInterval = kSecond;
 
-// A program that writes the cluster file in several parts finishes within this time.
-constexpr Duration kClusterFileSettleTime = kSecond;
-constexpr Duration kClusterFilePollInterval = 250 * kMillisecond;
-
 // A launch that ended without a launcher waits this long for the repeated command. It covers a long weekend.
 constexpr Duration kUnattendedRetention = 7 * 24 * 3600 * kSecond;
 
 // A longer time between two passes of the loop is a stall of this process, which must not look like a peer's silence.
 constexpr Duration kMaxClockStep = 2 * kControlTickInterval;
-// Collects the changes of nodes that start together.
-constexpr Duration kHealthReportDelay = 5 * kMillisecond;
-// A check can take milliseconds. This does not divide the heartbeat interval, so that it delays few round trips.
-constexpr Duration kDependencyCheckInterval = 310 * kMillisecond;
 
-// It bounds the delay of a verdict's start and of an injected fault.
-constexpr Duration kLauncherPollInterval = 10 * kMillisecond;
-// Each update rewrites status.bin and the progress line.
-constexpr Duration kMinStatusInterval = 100 * kMillisecond;
 // Without a terminal, each progress line stays in a log.
 constexpr Duration kLoggedProgressInterval = 10 * kSecond;
 

@@ -75,10 +75,6 @@ NodeAddress Supervisor::bind_node(NodeIndex index, const NodeSpec& spec, Assignm
   return address;
 }
 
-void Supervisor::set_address(NodeIndex index, const NodeAddress& address) {
-  std::ranges::copy(address, context_.node_table.endpoints.at(index).begin());
-}
-
 void Supervisor::start_node(NodeIndex index) {
   if (unstarted_nodes_.erase(index) > 0) nodes_.at(index).start_process();
 }

@@ -3,41 +3,29 @@
 
 #include <set>
 
+#include "cluster/supervisor/node_runner.h"
 #include "cluster/supervisor/supervised_node.h"
 #include "io/scheduler/machine_scheduler.h"
 
 namespace lomond {
 
-class Supervisor final : public Machine {
+class Supervisor final : public Machine, public NodeRunner {
  public:
   // Nodes listen on first_endpoint's address, on the free ports from its port on, or on any if that is 0.
   Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoint, EventHandler on_event);
 
   void handle_command(const MachineCommand& command) override;
 
-  NodeAddress bind_node(NodeIndex index, const NodeSpec& spec, AssignmentNumber assignment);
-  // For a node on any machine.
-  void set_address(NodeIndex index, const NodeAddress& address);
-  // Must precede set_address, because a replica reads it when it connects to a peer.
-  void set_colocated(NodeIndex index, bool is_colocated) { context_.node_table.is_colocated.at(index) = is_colocated; }
-  // By node.
-  void set_window_holders(const std::vector<bool>& is_holder) { context_.node_table.set_window_holders(is_holder); }
-  void set_session_modes(NodeIndex host, std::vector<SessionMode> modes) {
+  NodeAddress bind_node(NodeIndex index, const NodeSpec& spec, AssignmentNumber assignment) override;
+  void set_session_modes(NodeIndex host, std::vector<SessionMode> modes) override {
     nodes_.at(host).set_session_modes(std::move(modes));
   }
-  // Does nothing if the node has started since bind_node.
-  void start_node(NodeIndex index);
-  // Kills the node, which then has no further events.
-  void remove_node(NodeIndex index);
-  void inject_fault(const InjectFault& fault);
-  void suspend_strategy(std::uint32_t strategy_index) { context_.node_table.is_suspended.at(strategy_index) = true; }
-  void record_rebuild(bool needs_last_window) {
-    context_.node_table.has_rebuilt_group = true;
-    context_.node_table.needs_last_window = needs_last_window;
-  }
-  void set_tape_time(Timestamp tape_time) { context_.tape_time = tape_time; }
-  // Replicas first move their logs to segments. NodesStopped follows.
-  void stop_nodes();
+  void start_node(NodeIndex index) override;
+  void remove_node(NodeIndex index) override;
+  void inject_fault(const InjectFault& fault) override;
+  void set_tape_time(Timestamp tape_time) override { context_.tape_time = tape_time; }
+  void stop_nodes() override;
+  NodeTable& get_node_table() override { return context_.node_table; }
 
  private:
   // Returns a TCP socket, and for Service::kFeed binds udp_socket to the same port.
