@@ -35,7 +35,7 @@ A `backtest` of the 300 with numpy takes 28 CPU seconds with its template, and 7
 
 The plugin uses the full C API through pybind11, so each minor version needs its own. A wheel has the plugin as the package's `__init__.so`, which does not name `libpython`: a notebook's interpreter
 provides the symbols, and the program loads the environment's `libpython` first. A virtual environment of the default version needs no wheel. Wheels for conda-forge's 3.10 and 3.12 were installed with pip,
-and ran the starter's quoter, a spawned pool and pandas beside Debian's 3.11 in one run. The test suite covers only Debian's interpreter.
+and ran the starter's quoter, a spawned pool and pandas beside Debian's 3.11 in one run. `make test-wheel` repeats such a check, and CI runs it for those two versions.
 
 ## Not built
 

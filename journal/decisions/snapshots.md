@@ -60,6 +60,21 @@ CPU seconds of a run of 300 C++ quoters on 1,000 messages, in three alternating 
 The second row costs about 15 ms per strategy. `src/strategy_package` went from 3,830 lines to about 2,800, and the observer adds 270 in `src/io`. The aim was half. What remains is mostly the selection
 of files, which the wrappers never did: the scanners of imports and ELF files, the package hashes and the six archive versions.
 
+## Size
+
+The lexer of imports in C++ and the walk of `ast` in `loader.py` became one scanner in Python, which runs in the check after the observation has ended. That removed about 300 lines here, and added about 100 there.
+It no longer sees an import inside a string, so `exec` counts as a dynamic import. The directory has about 2,750 lines, and the aim of 1,900 is missed:
+
+| Part | Lines | Why it stays |
+|---|---|---|
+| Selection, placeholders, installed software | 700 | Discovery is automatic, and an omitted neighbour must not change trading silently |
+| Loader and Python plugin | 540 | Attribution of load errors, environments and templates |
+| Private directory and absolute paths | 440 | Private writes, shared large files, and edits that reach no session |
+| Archive and its comparison | 420 | Seven versions must open, and a refusal names the file |
+| Trace, package hashes, ELF, the predictors' confinement | 640 | Each serves a documented behaviour with a test |
+
+Redirecting libraries through the listener would remove about 290 lines of ELF code. It was not built, because every strategy with a second library would then have its lookups intercepted.
+
 ## Wrong guesses
 
 - `/usr/bin` was no system directory, because the wrappers had never seen an `execve`. The first snapshots contained `cat` and `python3`.

@@ -190,6 +190,22 @@ BuildArchive decode_build_archive(std::string_view content, const Path& path) {
   return archive;
 }
 
+std::vector<std::string_view> split_build(std::string_view content, const Path& path) try {
+  constexpr std::size_t kMinPartSize = 4 << 10;
+  if (!is_build_archive(path)) return {content};
+  std::vector<std::string_view> parts;
+  const char* start = content.data();
+  for (const auto& [key, value] : split_archive_entries(content.substr(content.find('\n') + 1), path)) {
+    if (value.size() < kMinPartSize) continue;
+    parts.insert(parts.end(), {std::string_view(start, value.data()), value});
+    start = value.data() + value.size();
+  }
+  parts.emplace_back(start, content.data() + content.size());
+  return parts;
+} catch (const InputError&) {
+  return {content};  // Its loader reports the damage.
+}
+
 void convert_earlier_archive(BuildArchive& archive) {
   if (archive.version >= 6) return;
   // A file was stored under the path that the constructor used, and its canonical path was an alias of that.

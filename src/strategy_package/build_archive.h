@@ -48,6 +48,8 @@ bool is_python_build(const Path& path);
 std::string encode_build_archive(const BuildArchive& archive);
 // `content` is that of the file `path`, and the result points into it. Throws InputError if it is invalid.
 BuildArchive decode_build_archive(std::string_view content, const Path& path);
+// Returns consecutive parts of the file `path`. If it is a valid archive, each of its large files is one of them.
+std::vector<std::string_view> split_build(std::string_view content, const Path& path);
 // Before version 6, a strategy saw the original of each path that its build omitted. This gives it a link to those.
 void convert_earlier_archive(BuildArchive& archive);
 

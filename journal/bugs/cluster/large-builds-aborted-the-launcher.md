@@ -6,6 +6,6 @@
 
 **Cause.** One request carries all builds and input files, and nothing checked its size.
 
-**Fix.** Above 240 MiB, the run is refused with status 2 and the name of the largest file. The limit itself remains: lifting it needs a transfer in chunks, and one copy of a file that several builds have.
+**Fix.** Above 240 MiB, the run is refused with status 2 and the name of the largest file. A file that several builds have is sent and counted once. The limit itself remains: lifting it needs a transfer in chunks with flow control, from the launcher and from a controller that adds a machine.
 
-**Test.** `test_builds_that_exceed_a_frame_are_refused`.
+**Tests.** `test_builds_that_exceed_a_frame_are_refused` and `test_file_of_several_builds_counts_once`.

@@ -12,7 +12,7 @@ namespace lomond {
 
 struct ArchivedFile {
   std::string name;
-  std::string content;
+  std::vector<std::uint32_t> part_indices;  // In JoinLaunch::file_parts. Their concatenation is the content.
 };
 
 // For a reader of the journal, until its connection closes or is silent.
@@ -26,6 +26,7 @@ struct JoinLaunch {
   MachineIndex machine = 0;
   std::vector<ArchivedFile> builds;
   std::vector<ArchivedFile> inputs;
+  std::vector<std::string> file_parts;  // Distinct, because many builds can have one data file.
 };
 
 JoinLaunch make_join_request(const LaunchPlan& plan, MachineIndex machine, const Path& run_directory);

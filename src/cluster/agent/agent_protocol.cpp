@@ -1,44 +1,65 @@
+#include <map>
+
 #include "base/compression.h"
 #include "base/hash.h"
 #include "cluster/agent/platform.h"
+#include "strategy_package/build_archive.h"
 
 namespace lomond {
 namespace {
 
-std::vector<ArchivedFile> read_archived_files(const Path& directory) {
-  std::vector<ArchivedFile> files;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    files.push_back({entry.path().filename(), read_file(entry.path())});
-  }
-  return files;
-}
+// Reads files into parts, of which it keeps each distinct one once.
+class FilePacker {
+ public:
+  explicit FilePacker(std::vector<std::string>& parts) : parts_(parts) {}
 
-// The files and the plan must fit one frame.
-void check_archived_size(const JoinLaunch& request, const Path& run_directory) {
-  constexpr std::size_t kMaxSize = kMaxFrameSize - (16 << 20);
-  std::size_t total_size = 0;
-  std::pair<std::size_t, Path> largest_file;
-  const auto add_files = [&](const std::vector<ArchivedFile>& files, const Path& directory) {
-    for (const ArchivedFile& file : files) {
-      total_size += file.content.size();
-      largest_file = std::max(largest_file, std::pair(file.content.size(), directory / file.name));
+  std::vector<ArchivedFile> read_directory(const Path& directory) {
+    std::vector<ArchivedFile> files;
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      const Path& path = entry.path();
+      const std::string content = read_file(path);
+      largest_file_ = std::max(largest_file_, std::pair(content.size(), path));
+      files.push_back({path.filename()});
+      for (const std::string_view part : split_build(content, path))
+        files.back().part_indices.push_back(add_part(part));
     }
-  };
-  add_files(request.builds, run_directory / "builds");
-  add_files(request.inputs, run_directory / kInputsDirectoryName);
-  if (total_size <= kMaxSize) return;
-  throw InputError(
-      "the strategies' builds and input files have {} MiB, and a cluster accepts {} MiB; the largest is {}. Install "
-      "large data files on every machine, away from the code, and open them by absolute paths",
-      total_size >> 20, kMaxSize >> 20, largest_file.second.string());
-}
+    return files;
+  }
+
+  // The parts and the plan must fit one frame.
+  void check_size() const {
+    constexpr std::size_t kMaxSize = kMaxFrameSize - (16 << 20);
+    if (total_size_ <= kMaxSize) return;
+    throw InputError(
+        "the distinct files of the strategies' builds and inputs have {} MiB, and a cluster accepts {} MiB; the "
+        "largest "
+        "is {}. Install data files above 8 MiB on every machine, away from the code, and open them by absolute paths",
+        total_size_ >> 20, kMaxSize >> 20, largest_file_.second.string());
+  }
+
+ private:
+  std::uint32_t add_part(std::string_view part) {
+    const auto [entry, is_new] = indices_.try_emplace(hash_bytes(to_bytes(part)), parts_.size());
+    if (!is_new && parts_[entry->second] == part) return entry->second;
+    total_size_ += part.size();
+    parts_.emplace_back(part);
+    return parts_.size() - 1;
+  }
+
+  std::vector<std::string>& parts_;
+  std::map<std::uint64_t, std::uint32_t> indices_;  // By hash.
+  std::size_t total_size_ = 0;
+  std::pair<std::size_t, Path> largest_file_;
+};
 
 }  // namespace
 
 JoinLaunch make_join_request(const LaunchPlan& plan, MachineIndex machine, const Path& run_directory) {
-  JoinLaunch request{plan, machine, read_archived_files(run_directory / "builds"),
-                     read_archived_files(run_directory / kInputsDirectoryName)};
-  check_archived_size(request, run_directory);
+  JoinLaunch request{plan, machine};
+  FilePacker packer(request.file_parts);
+  request.builds = packer.read_directory(run_directory / "builds");
+  request.inputs = packer.read_directory(run_directory / kInputsDirectoryName);
+  packer.check_size();
   return request;
 }
 

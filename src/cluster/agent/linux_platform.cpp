@@ -26,8 +26,8 @@ class DirectoryStorage final : public RunStorage {
   LaunchNumber read_joined_launch() const override { return lomond::read_joined_launch(directory_); }
 
   void store_join_request(const JoinLaunch& request) override {
-    write_archived_files(directory_ / "builds", request.builds);
-    write_archived_files(directory_ / kInputsDirectoryName, request.inputs);
+    write_archived_files(directory_ / "builds", request.builds, request.file_parts);
+    write_archived_files(directory_ / kInputsDirectoryName, request.inputs, request.file_parts);
     store_launch_number(request.plan.number);
     add_launch_claim(directory_, request.plan.launcher_directory);
   }
@@ -63,9 +63,14 @@ class DirectoryStorage final : public RunStorage {
   }
 
  private:
-  static void write_archived_files(const Path& directory, const std::vector<ArchivedFile>& files) {
+  static void write_archived_files(const Path& directory, const std::vector<ArchivedFile>& files,
+                                   const std::vector<std::string>& parts) {
     std::filesystem::create_directories(directory);
-    for (const auto& [name, content] : files) replace_file(directory / Path(name).filename(), content);
+    for (const auto& [name, part_indices] : files) {
+      std::string content;
+      for (const std::uint32_t index : part_indices) content += parts.at(index);
+      replace_file(directory / Path(name).filename(), content);
+    }
   }
 
   // Later launches and readers rely only on the machines of replicas, so another machine may join with a full disk.

@@ -181,8 +181,12 @@ long open_path(const SystemCallArguments& arguments) {
 
 // Shifts the time of a change since the start of the shift. Returns whether it is one.
 bool shift_file_time(auto& time) {
-  const bool is_new = std::pair<std::int64_t, std::int64_t>(time.tv_sec, time.tv_nsec) >=
-                      std::pair(shift_start_time.tv_sec, shift_start_time.tv_nsec);
+  const auto to_pair = [](const auto& value) {
+    return std::pair<std::int64_t, std::int64_t>(value.tv_sec, value.tv_nsec);
+  };
+  timespec real_time{};
+  call_kernel(SYS_clock_gettime, {CLOCK_REALTIME, to_argument(&real_time)});
+  const bool is_new = to_pair(shift_start_time) <= to_pair(time) && to_pair(time) <= to_pair(real_time);
   if (is_new) time.tv_sec += kClockShiftSeconds;
   return is_new;
 }

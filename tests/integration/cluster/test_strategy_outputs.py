@@ -44,3 +44,16 @@ def test_builds_that_exceed_a_frame_are_refused(tmp_path, network):
     result = run_program("run", spec, "--output", run, "--cluster", network.cluster_file, expected_status=2)
     assert "a cluster accepts 240 MiB" in result.stderr and f"{run}/builds/idle-" in result.stderr
     shutil.rmtree(run)
+
+
+def test_file_of_several_builds_counts_once(tmp_path, network):
+    network.start_machines(4, MACHINES)
+    with (tmp_path / "model").open("wb") as file:
+        file.truncate(50 << 20)
+    text = ""
+    for index in range(5):
+        text += write_strategies(tmp_path, {f"idle{index}": f"index = {index}"}) + 'files = ["model"]\n'
+    spec, run = write_spec(tmp_path, generate_tape(tmp_path / "day.itch", 1000, 1), text)
+    assert b"5 identical" in run_program("run", spec, "--output", run, "--cluster", network.cluster_file).stdout
+    assert sum(path.stat().st_size for path in (run / "builds").iterdir()) > 250 << 20
+    shutil.rmtree(run)

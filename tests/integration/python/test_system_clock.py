@@ -1,5 +1,7 @@
 """Replays expose a dependence on the system clock, and change the result of no other strategy."""
 
+import os
+
 import pytest
 from harness import get_plugin_path, read_verdicts, run_spec
 from test_python_modules import make_entries, make_script, read_signals, write_files
@@ -93,3 +95,10 @@ def test_all_readings_of_the_clock_agree(tmp_path, small_tape):
                      f"SEED = int(abs(({reading}) - START) < 3600)" for name, reading in CLOCK_READINGS.items()}
     run = run_sources(tmp_path, small_tape, sources)
     assert read_signals(run) == dict.fromkeys(sources, 1) and read_verdicts(run) == dict.fromkeys(sources, IDENTICAL)
+
+
+def test_file_from_the_future_keeps_its_time(tmp_path, small_tape):
+    write_files(tmp_path, {"a/model": ""})
+    os.utime(tmp_path / "a/model", (2**32, 2**32))
+    run = run_sources(tmp_path, small_tape, {"a": "import os\nSEED = int(os.stat(__file__[:-10] + 'model').st_mtime)"})
+    assert read_signals(run) == {"a": 2**32} and read_verdicts(run) == {"a": IDENTICAL}
