@@ -41,6 +41,7 @@ An unlisted system call thus costs one restart, and there is no list of library 
 - Every reading of a clock in a replay's process is a system call. Lomond itself made 1,493 in the replay of a market maker on 2 M messages.
 - A replay of a strategy that reads the clock and starts a process or connects constructs twice and ends one second later. `import logging` reads the clock.
 - For such a strategy, a seed from the date is not exposed. Neither is a seed from the seconds that is first taken after the replay has caught up with `live`.
+- Of 29 [varied Python strategies](redirected-paths.md) that added the date to a signal, 20 got `strategy` in one run. The others use SQLite, shelve, a temporary file, a signal, `uuid1` or the cache of joblib.
 - A seed from the date gives `strategy` for `live` against `replay` only, and `lomond replay` reproduces it only on another day.
 - A kernel that refuses writes to `/proc/self/mem` gives every replay the restart.
 

@@ -60,15 +60,19 @@ constexpr std::time_t kClockShiftSeconds = ((400 * 24 + 7) * 60 + 23) * 60 + 17;
 constexpr greg_t kSyscallInstructionSize = 2;
 constexpr greg_t kUnreportedCodeSize = 64;
 
-// None of these takes or returns a system time, writes to a path, or creates a process, a timer or a connection.
+// None of these takes or returns a system time, writes to a path, or creates a process, a timer or a connection to
+// another program.
 constexpr std::array kClockIndependentCalls{
-    SYS_access,   SYS_brk,     SYS_clock_getres, SYS_close,       SYS_dup,    SYS_faccessat, SYS_faccessat2,
-    SYS_fchmod,   SYS_fcntl,   SYS_fdatasync,    SYS_flock,       SYS_fsync,  SYS_ftruncate, SYS_getcwd,
-    SYS_getegid,  SYS_geteuid, SYS_getgid,       SYS_getdents64,  SYS_getpid, SYS_getrandom, SYS_getrusage,
-    SYS_gettid,   SYS_getuid,  SYS_lseek,        SYS_madvise,     SYS_mbind,  SYS_mmap,      SYS_mprotect,
-    SYS_mremap,   SYS_munmap,  SYS_nanosleep,    SYS_pipe2,       SYS_poll,   SYS_pread64,   SYS_prlimit64,
-    SYS_pwrite64, SYS_read,    SYS_readlink,     SYS_readlinkat,  SYS_readv,  SYS_select,    SYS_sched_getaffinity,
-    SYS_sysinfo,  SYS_uname,   SYS_write,        SYS_sched_yield, SYS_writev};
+    SYS_access,     SYS_brk,        SYS_clock_getres, SYS_close,       SYS_dup,        SYS_faccessat,
+    SYS_faccessat2, SYS_fchmod,     SYS_fcntl,        SYS_fdatasync,   SYS_flock,      SYS_fsync,
+    SYS_ftruncate,  SYS_getcwd,     SYS_getegid,      SYS_geteuid,     SYS_getgid,     SYS_getdents64,
+    SYS_getpid,     SYS_getrandom,  SYS_getrusage,    SYS_gettid,      SYS_getuid,     SYS_lseek,
+    SYS_madvise,    SYS_mbind,      SYS_mmap,         SYS_mprotect,    SYS_mremap,     SYS_munmap,
+    SYS_nanosleep,  SYS_pipe2,      SYS_poll,         SYS_pread64,     SYS_prlimit64,  SYS_pwrite64,
+    SYS_read,       SYS_readlink,   SYS_readlinkat,   SYS_readv,       SYS_select,     SYS_sched_getaffinity,
+    SYS_sysinfo,    SYS_uname,      SYS_write,        SYS_sched_yield, SYS_writev,     SYS_epoll_create1,
+    SYS_epoll_ctl,  SYS_epoll_wait, SYS_eventfd2,     SYS_getsockname, SYS_socketpair, SYS_sendto,
+    SYS_recvfrom};
 
 // The parts of /proc and /sys that have neither the system time nor the boot time.
 constexpr std::array kClockIndependentPrefixes{"/proc/self/",    "/proc/cpuinfo",        "/proc/meminfo",
@@ -258,7 +262,7 @@ std::optional<long> execute_shifted_call(long number, const SystemCallArguments&
     case SYS_rename:
       return execute_if(is_private_path(arguments[0]) && is_private_path(arguments[1]));
     case SYS_ioctl:
-      return execute_if(arguments[1] == TCGETS || arguments[1] == FIOCLEX);
+      return execute_if(arguments[1] == TCGETS || arguments[1] == FIOCLEX || arguments[1] == FIONBIO);
     case SYS_rt_sigaction: {  // The kernel kills a process that makes a system call while SIGSYS is blocked.
       const auto* action = std::bit_cast<const KernelSignalAction*>(arguments[1]);
       return execute_if(action == nullptr || (arguments[0] != SIGSYS && action->mask == 0));

@@ -15,6 +15,7 @@ DEPENDENT_SOURCES = {
     "date_and_openssl": "import hashlib, time\nSEED = int(time.time() // 86_400)",
     "date_and_wait": ("import threading, time\nSEED = int(time.time() // 86_400)\ntime.sleep(0.01)\n"
                       "threading.Event().wait(0.01)"),
+    "date_and_asyncio": "import asyncio, time\nasyncio.run(asyncio.sleep(0.01))\nSEED = int(time.time() // 86_400)",
     "date_and_write": ("import logging, os, time\nos.makedirs('logs', exist_ok=True)\n"
                        "logging.basicConfig(filename='logs/a.log')\n"
                        "logging.error('started')\nopen(__file__ + '.out', 'w').close()\n"
