@@ -4,6 +4,7 @@
 #include <array>
 #include <fstream>
 #include <functional>
+#include <optional>
 
 #include "base/error.h"
 #include "base/hash.h"

@@ -22,7 +22,9 @@
 #include <cstring>
 #include <ctime>
 #include <memory>
+#include <optional>
 #include <string_view>
+#include <utility>
 
 #include "base/next_definition.h"
 
