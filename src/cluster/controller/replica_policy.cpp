@@ -269,6 +269,7 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
     draft.nodes[replica].accepts_lost_commits = false;
     if (std::erase(draft.unrecovered_replicas, replica) > 0) draft.placement_version = draft.version;
   }
+  report_restored_copies(draft);
   // Groups with one copy or none choose their machines first.
   std::vector<bool> is_rebuilding(count_replicas(draft.setup));
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
@@ -292,6 +293,19 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
     }
   }
   move_replica_to_sessions(draft);
+}
+
+void ReplicaPolicy::report_restored_copies(ConfigurationDraft& draft) {
+  bool has_all_copies = draft.unrecovered_replicas.empty();
+  for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
+    if (!is_replica_silent(draft, replica)) continue;
+    has_all_copies = false;
+    loss_time_ = std::min(loss_time_, draft.view.machines[draft.nodes[replica].machine].report_time);
+  }
+  if (!has_all_copies || loss_time_ == kNever) return;
+  const Duration duration = draft.view.now - std::exchange(loss_time_, kNever);
+  draft.add_incident(fmt::format("every journal group has three copies again, after {:.1f} s",
+                                 static_cast<double>(duration) / kSecond));
 }
 
 void ReplicaPolicy::check_quorum(ConfigurationDraft& draft, NodeIndex replica) {

@@ -33,11 +33,13 @@ class ReplicaPolicy {
   void check_peers(ConfigurationDraft& draft, NodeIndex failed_replica);
   void check_blocked_peers(ConfigurationDraft& draft, NodeIndex failed_replica);
   void check_quorum(ConfigurationDraft& draft, NodeIndex replica);
+  void report_restored_copies(ConfigurationDraft& draft);
 
   ConditionTimer<NodeIndex> awaited_replicas_;
   ConditionTimer<NodeIndex> blocked_replicas_;
   ConditionTimer<NodeIndex> peers_without_placement_;
   AssignmentNumber visited_version_ = 0;  // Its draft has no further GroupVisit.
+  Timestamp loss_time_ = kNever;  // When the first machine fell silent whose replica has no full copy again.
 };
 
 }  // namespace lomond

@@ -1,0 +1,127 @@
+#!/usr/bin/python3
+"""Runs night.py on namespace machines, and loses or replaces some of them meanwhile. It needs root.
+
+The workers are in four zones. Other options go to night.py; with --hashes, compare with a run that has no fault.
+"""
+
+import argparse
+import json
+import os
+import random
+import secrets
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from fault_report import print_fault_report, wait_for_progress
+from namespace_night import BENCH_DIRECTORY, SUBNET, create_namespace, start_process
+from night_inputs import PROGRAM
+
+LAUNCHER = 1
+ZONE_COUNT = 4
+MTU = 60_000
+
+
+class NamespaceCluster:
+    """Machine N has the address 192.0.2.N."""
+
+    def __init__(self, stack: ExitStack, directory: Path, program: Path) -> None:
+        self.stack, self.directory, self.program = stack, directory, program
+        self.cluster_file = directory / "cluster.toml"
+        self.prefixes: dict[int, list[str]] = {}
+        self.agents: dict[int, subprocess.Popen[bytes]] = {}
+        (directory / "secret").write_text(secrets.token_hex())
+        subprocess.run(f"ip link add bridge0 mtu {MTU} up type bridge".split(), check=True)
+        subprocess.run(f"ip address add {SUBNET}.254/24 dev bridge0".split(), check=True)
+
+    def write_cluster_file(self, numbers: list[int]) -> None:
+        lines = ['secret_file = "secret"', 'feed = "unicast"']
+        for number in numbers:
+            roles = ["sequencer", "coordinator"] if number == LAUNCHER else ["journal", "engine", "gateway", "host"]
+            lines += ["[[machine]]", f'name = "{SUBNET}.{number}"', f"roles = {json.dumps(roles)}",
+                      f'zone = "{number % ZONE_COUNT}"']
+        self.cluster_file.write_text("\n".join(lines) + "\n")
+
+    def add_machines(self, numbers: list[int]) -> None:
+        self.write_cluster_file([*self.agents, *numbers])
+        cores = sorted(os.sched_getaffinity(0))
+        for number in numbers:
+            address = f"{SUBNET}.{number}"
+            prefix = self.prefixes[number] = create_namespace(self.stack, number, cores[number % len(cores)], MTU)
+            self.agents[number] = start_process(self.stack, *prefix, self.program, "node", "--cluster",
+                                                self.cluster_file, "--name", address, "--data-directory",
+                                                self.directory / address)
+            self.stack.callback(self.agents[number].send_signal, signal.SIGINT)
+            start_process(self.stack, *prefix, BENCH_DIRECTORY / "machines.py", "serve", address)
+
+    def power_off_machines(self, numbers: list[int]) -> None:
+        subprocess.run(["ip", "-batch", "-"], check=True, text=True,
+                       input="".join(f"link set port{number} nomaster\n" for number in numbers))
+        for number in numbers:
+            self.agents.pop(number).kill()
+
+
+def replace_workers(cluster: NamespaceCluster, run_directory: Path, night: "subprocess.Popen[bytes]") -> None:
+    workers = [number for number in cluster.agents if number != LAUNCHER]
+    durations = []
+    for number in workers:
+        new_number = number + len(workers)
+        cluster.add_machines([new_number])
+        while f"{SUBNET}.{new_number} can take nodes" not in (run_directory / "annotations.txt").read_text():
+            if night.poll() is not None:
+                sys.exit(f"the run ended after {len(durations)} of {len(workers)} replacements")
+            time.sleep(0.1)
+        start_time = time.monotonic()
+        cluster.agents[number].terminate()
+        cluster.agents[number].wait()
+        durations.append(time.monotonic() - start_time)
+        cluster.power_off_machines([number])
+    print("seconds from SIGTERM to the exit:", " ".join(f"{duration:.1f}" for duration in durations))
+
+
+def run_with_fault(arguments: argparse.Namespace, night_options: list[str], stack: ExitStack) -> int:
+    directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=PROGRAM.parent)))
+    cluster = NamespaceCluster(stack, directory, arguments.program)
+    workers = list(range(LAUNCHER + 1, LAUNCHER + 1 + arguments.workers))
+    cluster.add_machines([LAUNCHER, *workers])
+    # The launcher's machine has all cores.
+    night = stack.enter_context(subprocess.Popen(
+        [*cluster.prefixes[LAUNCHER][:3], BENCH_DIRECTORY / "night.py", "--cluster", cluster.cluster_file,
+         "--program", arguments.program, "--directory", directory / "night", *night_options]))
+    stack.callback(night.terminate)
+    run_directory = wait_for_progress(arguments.program, directory / "night", arguments.at)
+    if arguments.lose_zone:
+        cluster.power_off_machines([number for number in workers if number % ZONE_COUNT == 0])
+    cluster.power_off_machines(random.Random(arguments.fault_seed).sample(workers, arguments.lose))
+    if arguments.replace:
+        replace_workers(cluster, run_directory, night)
+    status = night.wait()
+    print_fault_report(arguments.program, run_directory)
+    return status
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--workers", type=int, default=12)
+    parser.add_argument("--program", type=Path, default=PROGRAM)
+    parser.add_argument("--at", type=float, default=0.2, help="the share of the tape at which the fault begins")
+    parser.add_argument("--fault-seed", type=int, default=int(time.time()))
+    faults = parser.add_mutually_exclusive_group()
+    faults.add_argument("--lose", type=int, default=0, help="this many random workers lose power at once")
+    faults.add_argument("--lose-zone", action="store_true")
+    faults.add_argument("--replace", action="store_true", help="one by one, a new worker joins and an old one leaves")
+    parser.add_argument("--unshared", action="store_true", help=argparse.SUPPRESS)
+    arguments, night_options = parser.parse_known_args()
+    if not arguments.unshared:
+        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--unshared"])
+    with ExitStack() as stack:
+        status = run_with_fault(arguments, night_options, stack)
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())
