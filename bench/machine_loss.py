@@ -9,7 +9,6 @@ import json
 import os
 import random
 import secrets
-import signal
 import subprocess
 import sys
 import tempfile
@@ -24,6 +23,7 @@ from night_inputs import PROGRAM
 LAUNCHER = 1
 ZONE_COUNT = 4
 MTU = 60_000
+MAX_MACHINE_COUNT = 253
 
 
 class NamespaceCluster:
@@ -51,11 +51,12 @@ class NamespaceCluster:
         cores = sorted(os.sched_getaffinity(0))
         for number in numbers:
             address = f"{SUBNET}.{number}"
-            prefix = self.prefixes[number] = create_namespace(self.stack, number, cores[number % len(cores)], MTU)
+            prefix = self.prefixes[number] = create_namespace(self.stack, number, MAX_MACHINE_COUNT,
+                                                              cores[number % len(cores)], MTU)
             self.agents[number] = start_process(self.stack, *prefix, self.program, "node", "--cluster",
                                                 self.cluster_file, "--name", address, "--data-directory",
                                                 self.directory / address)
-            self.stack.callback(self.agents[number].send_signal, signal.SIGINT)
+            self.stack.callback(self.agents[number].kill)
             start_process(self.stack, *prefix, BENCH_DIRECTORY / "machines.py", "serve", address)
 
     def power_off_machines(self, numbers: list[int]) -> None:
@@ -67,7 +68,7 @@ class NamespaceCluster:
 
 def replace_workers(cluster: NamespaceCluster, run_directory: Path, night: "subprocess.Popen[bytes]") -> None:
     workers = [number for number in cluster.agents if number != LAUNCHER]
-    durations = []
+    durations: list[float] = []
     for number in workers:
         new_number = number + len(workers)
         cluster.add_machines([new_number])

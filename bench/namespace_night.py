@@ -64,8 +64,9 @@ def run_in_namespaces(arguments: argparse.Namespace, night_options: list[str], s
                 create_namespace(stack, number, machine_count, cores[number % len(cores)], arguments.mtu)
                 for number in range(1, machine_count + 1)}
     for address, prefix in prefixes.items():
-        start_process(stack, *prefix, arguments.program, "node", "--cluster", cluster_file, "--name", address,
-                      "--data-directory", directory / address)
+        agent = start_process(stack, *prefix, arguments.program, "node", "--cluster", cluster_file, "--name", address,
+                              "--data-directory", directory / address)
+        stack.callback(agent.kill)  # After SIGTERM, it would hand its replicas over.
         start_process(stack, *prefix, BENCH_DIRECTORY / "machines.py", "serve", address)
     subprocess.run(f"ip address add {SUBNET}.254/24 dev bridge0".split(), check=True)
     for address in prefixes:

@@ -7,6 +7,7 @@
 #include "io/descendant_reaper.h"
 #include "roles/backtest/backtest.h"
 #include "roles/node/node_context.h"
+#include "run_store/replica_handover.h"
 
 namespace lomond {
 namespace {
@@ -20,8 +21,11 @@ const CommandRegistration kNode({
                 {"--data-directory", OptionKind::kRequired, "DIR", "Holds this machine's journal replicas and logs"}},
     .run =
         [](const Arguments& arguments) {
-          run_agent(load_cluster_file(arguments.get_text("--cluster")), arguments.get_text("--name"),
-                    arguments.get_text("--data-directory"));
+          const Path cluster_file = arguments.get_text("--cluster");
+          const std::string name = arguments.get_text("--name");
+          const Path data_directory = arguments.get_text("--data-directory");
+          run_agent(load_cluster_file(cluster_file), name, data_directory,
+                    std::bind_front(hand_over_stored_replicas, cluster_file, name, data_directory));
           return ExitStatus::kSuccess;
         },
 });
@@ -41,6 +45,7 @@ CommandRegistration register_process(const char* name, void (*run_process)()) {
                                              register_process("internal-check", run_strategy_check_process),
                                              register_process(kCheckTemplateCommand, run_check_template_process),
                                              register_process(kTapeTaskCommand, run_tape_task),
+                                             register_process(kAdoptionTaskCommand, run_adoption_task),
                                              register_process(kVerdictTaskCommand, run_verdict_task),
                                              register_process(kBacktestTemplateCommand, run_backtest_template_process),
                                              register_process("internal-backtest", run_backtest_process)};

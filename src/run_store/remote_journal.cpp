@@ -1,5 +1,7 @@
 #include "run_store/remote_journal.h"
 
+#include <ranges>
+
 #include "base/parallel.h"
 #include "cluster/placement/placement.h"
 #include "journal/directory/directory_store.h"
@@ -50,8 +52,12 @@ RemoteJournal::RemoteJournal(const RunArchive& archive, const std::optional<Stor
   if (!launch_.placement)
     throw Error("{} has no {}, which locates its journal", archive.get_directory().string(), kPlacementFile);
   std::map<MachineIndex, std::vector<NodeIndex>> replicas;
-  for (NodeIndex replica = 0; replica < statuses_.size(); ++replica)
-    replicas[launch_.placement->machines.at(replica)].push_back(replica);
+  if (!placement) adopted_replicas_ = find_adopted_replicas(archive.get_directory());
+  for (NodeIndex replica = 0; replica < statuses_.size(); ++replica) {
+    const auto adopted = adopted_replicas_.find(replica);
+    replicas[adopted != adopted_replicas_.end() ? adopted->second : launch_.placement->machines.at(replica)].push_back(
+        replica);
+  }
   replicas.erase(kNoMachine);
   for (const auto& [machine, nodes] : replicas) connect_machine(cluster_.machines[machine], nodes);
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
@@ -108,6 +114,39 @@ StoredLaunch RemoteJournal::find_latest_launch(const Path& directory) const {
   return query.find_latest_launch();
 }
 
+// Returns the machines with the copies of replicas whose own machines have left; see replica_handover.h.
+std::map<NodeIndex, MachineIndex> RemoteJournal::find_adopted_replicas(const Path& directory) const {
+  const std::string state = read_run_status(directory).state;
+  const std::size_t replica_count = placement_request_.replica_count;
+  if (state == "running" || state == "judging" ||
+      read_launch_files(directory, cluster_.machines, replica_count).version != launch_.version)
+    return {};
+  const std::vector<std::string> machine_names = read_replica_machine_names(directory);
+  std::map<NodeIndex, MachineIndex> copies;
+  std::set<NodeIndex> originals;
+  const auto add_replicas = [&](MachineIndex machine, const AgentReply& reply) {
+    const auto* stored = std::get_if<StoredLaunch>(&reply);
+    if (stored == nullptr) return;
+    for (const auto& [replica, origin] : stored->replicas) {
+      if (replica >= std::min(replica_count, machine_names.size())) continue;
+      if (!origin && machine == launch_.placement->machines[replica]) originals.insert(replica);
+      if (origin == ReplicaOrigin{machine_names[replica], get_launch_number(launch_.version)})
+        copies[replica] = machine;
+    }
+  };
+  const auto is_found = [&](NodeIndex replica) { return originals.contains(replica) || copies.contains(replica); };
+  const auto replicas = std::views::iota(NodeIndex{0}, static_cast<NodeIndex>(replica_count));
+  const auto is_readable = [&](NodeIndex replica) {
+    return is_found(replica) || std::ranges::any_of(get_peers(replica), is_found);
+  };
+  query_machines(cluster_, placement_request_, add_replicas, [&](Duration elapsed) {
+    return originals.size() == replica_count ||
+           elapsed >= (std::ranges::all_of(replicas, is_readable) ? kQueryTimeout / 8 : kQueryTimeout);
+  });
+  std::erase_if(copies, [&](const auto& copy) { return originals.contains(copy.first); });
+  return copies;
+}
+
 void RemoteJournal::connect_machine(const MachineSpec& machine, const std::vector<NodeIndex>& replicas) {
   std::optional<RemoteMachine>& remote = machines_.emplace_back();
   const auto set_failure = [this, &machine, replicas](const std::string& reason) {
@@ -142,7 +181,8 @@ void RemoteJournal::compare_placement(const std::vector<NodeIndex>& replicas, co
   for (const NodeIndex replica : replicas) {
     current_replicas_.erase(replica);
     // An unrecovered replica may have returned to a machine that has an old directory of it.
-    if (!has_moved(replica) && std::ranges::none_of(get_peers(replica), has_moved) &&
+    if (!adopted_replicas_.contains(replica) && !has_moved(replica) &&
+        std::ranges::none_of(get_peers(replica), has_moved) &&
         std::ranges::count(latest.unrecovered_replicas, replica) == 0)
       current_replicas_.insert(replica);
   }

@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <list>
+#include <map>
 #include <thread>
 
 #include "cluster/agent/remote_machine.h"
@@ -29,6 +30,7 @@ class RemoteJournal {
 
  private:
   StoredLaunch find_latest_launch(const Path& directory) const;
+  std::map<NodeIndex, MachineIndex> find_adopted_replicas(const Path& directory) const;
   void connect_machine(const MachineSpec& machine, const std::vector<NodeIndex>& replicas);
   void compare_placement(const std::vector<NodeIndex>& replicas, const StoredLaunch& stored);
   void handle_event(Machine& machine, const MachineEvent& event);
@@ -43,6 +45,7 @@ class RemoteJournal {
   AgentRequest first_request_;
   const FetchPlacement placement_request_;
   const StoredLaunch launch_;
+  std::map<NodeIndex, MachineIndex> adopted_replicas_;
   std::set<NodeIndex> current_replicas_;  // See DirectoryServerStatus::is_current.
   mutable std::mutex mutex_;
   mutable std::condition_variable status_changed_;

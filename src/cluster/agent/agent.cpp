@@ -1,6 +1,7 @@
 #include "cluster/agent/agent.h"
 
 #include <csignal>
+#include <thread>
 
 #include "base/log.h"
 #include "base/parallel.h"
@@ -137,7 +138,8 @@ class Agent {
 
 }  // namespace
 
-void run_agent(const ClusterFile& cluster, const std::string& machine_name, const Path& data_directory) {
+void run_agent(const ClusterFile& cluster, const std::string& machine_name, const Path& data_directory,
+               const std::function<void(const std::stop_token&)>& hand_over_files) {
   const auto machine = std::ranges::find(cluster.machines, machine_name, &MachineSpec::name);
   if (machine == cluster.machines.end()) {
     std::vector<std::string> names;
@@ -151,17 +153,24 @@ void run_agent(const ClusterFile& cluster, const std::string& machine_name, cons
   EventLoop loop;
   bool is_stopping = false;
   std::optional<Agent> agent;
+  bool has_handed_over_files = false;
+  std::jthread file_handover;
   Timer leaving_deadline(loop, [&] { is_stopping = true; });
   const FileDescriptor interrupts = watch_signals(loop, {SIGINT}, [&] { is_stopping = true; });
   const FileDescriptor terminations = watch_signals(loop, {SIGTERM}, [&] {
     is_stopping = leaving_deadline.is_scheduled();
     leaving_deadline.schedule_once(kMaxLeavingDuration);
     agent->begin_leaving();
+    if (is_stopping) return;
+    file_handover = std::jthread([&](const std::stop_token& stop_token) {
+      hand_over_files(stop_token);
+      loop.post_callback([&] { has_handed_over_files = true; });
+    });
   });
   const Endpoint endpoint = resolve_listening_endpoint(cluster, *machine);
   agent.emplace(loop, cluster.secret, machine_name, endpoint, std::filesystem::absolute(data_directory));
   log_info("listening on {}", format_endpoint(endpoint));
-  while (!is_stopping && !agent->has_left()) loop.run_once();
+  while (!is_stopping && !(has_handed_over_files && agent->has_left())) loop.run_once();
 }
 
 }  // namespace lomond

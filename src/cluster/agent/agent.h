@@ -1,6 +1,8 @@
 // `lomond node`: takes part in launches, and serves journal readers and tasks.
 #pragma once
 
+#include <stop_token>
+
 #include "cluster/agent/launch_files.h"
 #include "cluster/agent/launch_plan.h"
 #include "cluster/agent/machine_progress.h"
@@ -158,6 +160,8 @@ RelayRouter make_relay_router(EventLoop& loop, const SecretKey& secret, const Co
                               Duration timeout, std::vector<double> loads = {});
 
 // Returns after SIGINT. After SIGTERM, it first hands its work over to other machines, unless a second one follows.
-void run_agent(const ClusterFile& cluster, const std::string& machine_name, const Path& data_directory);
+// Meanwhile hand_over_files runs on another thread.
+void run_agent(const ClusterFile& cluster, const std::string& machine_name, const Path& data_directory,
+               const std::function<void(const std::stop_token&)>& hand_over_files);
 
 }  // namespace lomond

@@ -56,6 +56,14 @@ void add_attachment_claim(const Path& run_directory, DirectoryId directory) {
 
 bool has_launch_claim(const Path& run_directory) { return !list_claims(run_directory, kLaunchClaimPrefix).empty(); }
 
+std::vector<std::string> list_claim_names(const Path& run_directory) {
+  std::vector<std::string> names;
+  for (const std::string_view prefix : {kLaunchClaimPrefix, kAttachmentClaimPrefix}) {
+    for (const Path& claim : list_claims(run_directory, prefix)) names.push_back(claim.filename());
+  }
+  return names;
+}
+
 void remove_launch_claims(const Path& run_directory) {
   for (const Path& claim : list_claims(run_directory, kLaunchClaimPrefix)) std::filesystem::remove(claim);
 }

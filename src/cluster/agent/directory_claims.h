@@ -19,6 +19,7 @@ DirectoryId identify_directory(const Path& canonical_directory);
 void add_launch_claim(const Path& run_directory, DirectoryId directory);
 void add_attachment_claim(const Path& run_directory, DirectoryId directory);
 bool has_launch_claim(const Path& run_directory);
+std::vector<std::string> list_claim_names(const Path& run_directory);
 void remove_launch_claims(const Path& run_directory);
 
 // Removes the claims of `directory`, and returns whether another directory has one.

@@ -1,10 +1,14 @@
 #include "cluster/agent/launch_files.h"
 
+#include <charconv>
+
 namespace lomond {
 namespace {
 constexpr std::uint32_t kLaunchFormatVersion = 1;
 constexpr std::string_view kLaunchFile = "launch.bin";
 constexpr std::string_view kJoinedFile = "joined.bin";
+constexpr std::string_view kOriginFile = "origin.bin";
+constexpr std::string_view kReplicaPrefix = "journal-";
 constexpr std::string_view kServedReplicasDirectory = "served-replicas";
 
 // Returns 0 if the file does not exist, and nullopt if it is damaged. Throws Error for a later format version.
@@ -33,8 +37,10 @@ StoredLaunch read_launch_files(const Path& run_directory, const std::vector<Mach
                                std::size_t replica_count) {
   const std::optional<std::uint32_t> placement_version = read_number_file(run_directory / kLaunchFile);
   if (!placement_version) throw Error("{} is damaged or truncated", (run_directory / kLaunchFile).string());
-  return {*placement_version, read_placement(run_directory, machines, replica_count),
-          read_joined_launch(run_directory)};
+  return {.version = *placement_version,
+          .placement = read_placement(run_directory, machines, replica_count),
+          .last_number = read_joined_launch(run_directory),
+          .replicas = list_stored_replicas(run_directory)};
 }
 
 // A crash between the two files leaves a placement that is newer than its version, never an older one.
@@ -63,6 +69,39 @@ void record_served_replica(const Path& run_directory, const std::string& replica
 
 bool has_replica_served(const Path& run_directory, const std::string& replica_name) {
   return std::filesystem::exists(run_directory / kServedReplicasDirectory / replica_name);
+}
+
+Path get_replica_directory(const Path& run_directory, NodeIndex replica) {
+  return run_directory / "journal" / fmt::format("{}{}", kReplicaPrefix, replica);
+}
+
+std::vector<StoredReplica> list_stored_replicas(const Path& run_directory) {
+  std::vector<StoredReplica> replicas;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(run_directory / "journal", error)) {
+    const Path& directory = entry.path();
+    const std::string name = directory.filename();
+    NodeIndex index = 0;
+    if (name.starts_with(kReplicaPrefix))
+      std::from_chars(name.data() + kReplicaPrefix.size(), name.data() + name.size(), index);
+    if (directory == get_replica_directory(run_directory, index))
+      replicas.push_back({index, read_replica_origin(directory)});
+  }
+  return replicas;
+}
+
+std::optional<ReplicaOrigin> read_replica_origin(const Path& replica_directory) try {
+  if (std::error_code error; !std::filesystem::exists(replica_directory / kOriginFile, error)) return std::nullopt;
+  const std::string content = read_file(replica_directory / kOriginFile);
+  Decoder decoder(to_bytes(content));
+  if (decoder.read<std::uint32_t>() != kLaunchFormatVersion) return ReplicaOrigin{};
+  return decoder.read_last<ReplicaOrigin>();
+} catch (const Error&) {
+  return ReplicaOrigin{};  // No reader uses it.
+}
+
+void write_replica_origin(const Path& replica_directory, const ReplicaOrigin& origin) {
+  replace_file_durably(replica_directory / kOriginFile, to_text(encode_value(kLaunchFormatVersion, origin)));
 }
 
 }  // namespace lomond

@@ -19,4 +19,11 @@ void write_joined_launch(const Path& run_directory, LaunchNumber number);
 void record_served_replica(const Path& run_directory, const std::string& replica_name);
 bool has_replica_served(const Path& run_directory, const std::string& replica_name);
 
+Path get_replica_directory(const Path& run_directory, NodeIndex replica);
+// Omits what it cannot read.
+std::vector<StoredReplica> list_stored_replicas(const Path& run_directory);
+// Returns nullopt unless the directory is a copy that another machine has handed over.
+std::optional<ReplicaOrigin> read_replica_origin(const Path& replica_directory);
+void write_replica_origin(const Path& replica_directory, const ReplicaOrigin& origin);
+
 }  // namespace lomond

@@ -13,8 +13,7 @@ LaunchMember::LaunchMember(EventLoop& loop, LaunchPlan& plan, MachineIndex machi
       incarnation_(get_platform().draw_random_bits() | 1),
       storage_(get_platform().open_storage(directory)),
       handlers_(std::move(handlers)),
-      has_tape_(!plan.setup.machines[machine].has_role(Role::kSequencer) ||
-                get_platform().is_file_readable(plan.cluster.record.spec.tape_path)),
+      has_tape_(get_platform().is_file_readable(plan.cluster.record.spec.tape_path)),
       runner_(get_platform().start_node_runner(loop, {plan.cluster, key, directory}, first_endpoint,
                                                [this](const MachineEvent& event) { handle_event(event); })),
       peer_(plan.setup, machine, incarnation_, *this),
@@ -157,7 +156,7 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
       if (spec.role == Role::kJournal) prepare_replica_directory(spec, node);
       NodeHealth health{index, node.number};
       std::ranges::transform(runner_->bind_node(index, spec, node.number), health.ports.begin(), &Endpoint::port);
-      ledger_.add_node(spec, health);
+      ledger_.add_node(spec, health, node.is_planned);
       health_timer_.schedule_once(0);
     }
     runner_->set_session_modes(index, configuration.list_session_modes(plan_.setup, index));

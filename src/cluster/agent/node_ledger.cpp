@@ -9,10 +9,10 @@ constexpr int kIntervalsPerSessionUpdate = 50;
 constexpr Duration kMinUpdateIntervalPerSession = kMillisecond;
 }  // namespace
 
-void NodeLedger::add_node(const NodeSpec& spec, const NodeHealth& health) {
+void NodeLedger::add_node(const NodeSpec& spec, const NodeHealth& health, bool is_planned) {
   remove_node(health.index);
-  const bool has_run =
-      !spec.is_added_for_move && health.assignment != get_first_assignment(get_launch_number(health.assignment));
+  const bool has_run = !is_planned && !spec.is_added_for_move &&
+                       health.assignment != get_first_assignment(get_launch_number(health.assignment));
   entries_[health.index] = {{health}, spec.name, spec.holds_window, has_run};
 }
 

@@ -21,7 +21,7 @@ class NodeLedger {
   explicit NodeLedger(std::function<MachineUsage()> read_usage) : read_usage_(std::move(read_usage)) {}
 
   // Replaces the entry of an earlier assignment. Its counters remain.
-  void add_node(const NodeSpec& spec, const NodeHealth& health);
+  void add_node(const NodeSpec& spec, const NodeHealth& health, bool is_planned);
   void remove_node(NodeIndex index);
   // Returns whether a node's state, or its being done, has changed. tape_time dates the annotations.
   bool handle_event(const MachineEvent& event, Timestamp tape_time);

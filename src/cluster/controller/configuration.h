@@ -98,6 +98,7 @@ struct NodeAssignment {
   AssignmentNumber move_number = 0;   // Of a replica: under this assignment, it uses no directory that it finds.
   std::vector<SessionAssignment> departed_sessions;  // Of a host: it has handed them over, or never got them.
   AssignmentNumber rebuild_version = 0;  // It kept running when this version rebuilt a group that it may write to.
+  bool is_planned = false;  // The assignment has interrupted no session and follows no failure, so it is no restart.
 
   // Its writers confirm their commits, but the streams that it has sealed have none.
   bool may_lack_seals() const { return rebuild_version > number; }
@@ -165,7 +166,7 @@ struct Configuration {
   std::vector<NodeIndex> unrecovered_replicas;     // Moved to another disk, and not ready since.
   AssignmentNumber placement_version = 0;          // The last version that changed the result of get_placement.
   bool is_tape_journalled = false;
-  std::vector<Annotation> incidents;  // The first kMaxIncidentCount.
+  std::vector<Annotation> incidents;  // See ConfigurationDraft::add_incident.
   ControlCounters counters;
   std::vector<Suspension> suspensions;
   std::vector<GroupVisit> visited_groups;     // Sorted. Only with LaunchSetup::streams.

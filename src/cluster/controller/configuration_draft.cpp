@@ -43,7 +43,17 @@ std::vector<MachineIndex> ConfigurationDraft::list_node_machines() const {
   return placement;
 }
 
+bool ConfigurationDraft::can_leave_as_planned(NodeIndex index) const {
+  const MachineIndex machine = nodes[index].machine;
+  const NodeSpec& spec = get_spec(index);
+  if (machine == kNoMachine || !view.is_responsive(machine) || get_health(index).has_failed()) return false;
+  if (machines[machine].exclusion != Exclusion::kLeaving)
+    return is_replica(index) && get_health(index).state == NodeState::kReady;
+  return spec.role != Role::kHost || !has_dependent_steps(spec.path) || get_health(index).is_done;
+}
+
 void ConfigurationDraft::assign_node(NodeIndex index, MachineIndex machine) {
+  nodes[index].is_planned = machine != nodes[index].machine && can_leave_as_planned(index);
   nodes[index].machine = machine;
   nodes[index].number = version;
   nodes[index].ports.reset();
@@ -51,6 +61,11 @@ void ConfigurationDraft::assign_node(NodeIndex index, MachineIndex machine) {
 
 NodeIndex ConfigurationDraft::find_first_node(Role role) const {
   return std::ranges::find(setup.topology, role, &NodeSpec::role) - setup.topology.begin();
+}
+
+MachineIndex ConfigurationDraft::find_first_machine(Role role) const {
+  return std::ranges::find_if(setup.machines, [&](const MachineSpec& spec) { return spec.has_role(role); }) -
+         setup.machines.begin();
 }
 
 NodeIndex ConfigurationDraft::add_node(NodeSpec spec, MachineIndex machine) {
@@ -75,6 +90,7 @@ NodeIndex ConfigurationDraft::add_host(NodeIndex origin, const std::vector<Sessi
     spec.gateway_indices = {get_spec(gateway).role_index};
   }
   const NodeIndex index = add_node(std::move(spec), machine);
+  nodes[index].is_planned = can_leave_as_planned(origin);
   nodes[index].failed_machines = nodes[origin].failed_machines;
   nodes[index].has_left_slow_machine = nodes[origin].has_left_slow_machine;
   return index;
@@ -122,8 +138,9 @@ void ConfigurationDraft::exclude_machine(MachineIndex machine, Exclusion exclusi
   add_incident(fmt::format("{} failed: {}", setup.machines[machine].name, reason));
 }
 
-void ConfigurationDraft::add_incident(std::string text) {
-  if (incidents.size() < kMaxIncidentCount) incidents.push_back({view.tape_time, std::move(text)});
+void ConfigurationDraft::add_incident(std::string text, bool is_important) {
+  if (incidents.size() < kMaxIncidentCount * (is_important ? 2 : 1))
+    incidents.push_back({view.tape_time, std::move(text)});
 }
 
 void ConfigurationDraft::end_run(RunPhase final_phase, std::string reason) {

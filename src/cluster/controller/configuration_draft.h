@@ -14,6 +14,8 @@ class ConfigurationDraft : public Configuration {
   bool is_replica(NodeIndex index) const { return get_spec(index).role == Role::kJournal; }
   // Returns the size of the topology if it has no such node.
   NodeIndex find_first_node(Role role) const;
+  // Requires that one has the role.
+  MachineIndex find_first_machine(Role role) const;
   // Returns the latest report about the node's current assignment, or one with assignment 0.
   const NodeHealth& get_health(NodeIndex index) const;
   bool is_done(NodeIndex index) const { return get_health(index).is_done && !nodes[index].may_lack_seals(); }
@@ -42,12 +44,16 @@ class ConfigurationDraft : public Configuration {
   // Calls end_move for the moves from or to a node whose process is about to be replaced. That may end the node.
   void end_moves_of(NodeIndex index);
   void exclude_machine(MachineIndex machine, Exclusion exclusion, std::string_view reason);
-  void add_incident(std::string text);
+  // The moves after one large loss can reach kMaxIncidentCount, so important incidents have as many entries again.
+  void add_incident(std::string text, bool is_important = false);
   // Only the first call has an effect.
   void end_run(RunPhase final_phase, std::string reason = "");
 
   const LaunchSetup& setup;
   const ClusterView& view;
+
+ private:
+  bool can_leave_as_planned(NodeIndex index) const;
 };
 
 }  // namespace lomond

@@ -8,6 +8,12 @@ namespace {
 // A moved session repeats work until it has caught up, and a replay all of it.
 constexpr double kCatchUpLoadFactor = 3;
 
+// A machine with the role is expected to have it until it reports otherwise.
+bool may_have_tape(const ConfigurationDraft& draft, MachineIndex machine) {
+  const MachineView& view = draft.view.machines[machine];
+  return view.health.has_tape && (view.version != 0 || draft.setup.machines[machine].has_role(Role::kSequencer));
+}
+
 std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeIndex index, Exclusion max_exclusion) {
   const NodeAssignment& node = draft.nodes[index];
   const Role role = draft.get_spec(index).role;
@@ -16,11 +22,12 @@ std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeInde
   for (MachineIndex machine = 0; machine < is_unavailable.size(); ++machine) {
     if (is_unavailable[machine] || machine == node.machine || std::ranges::count(node.failed_machines, machine) > 0)
       continue;
-    if (role != Role::kSequencer || draft.view.machines[machine].health.has_tape) targets.push_back(machine);
+    if (role != Role::kSequencer || may_have_tape(draft, machine)) targets.push_back(machine);
   }
   const auto lacks_role = [&](MachineIndex machine) { return !draft.setup.machines[machine].has_role(role); };
-  // The coordinator needs nothing from its machine, so its role is only a preference.
-  if (role != Role::kCoordinator || !std::ranges::all_of(targets, lacks_role)) std::erase_if(targets, lacks_role);
+  // These two need nothing from their machines but the tape, so their roles are only a preference.
+  if ((role != Role::kCoordinator && role != Role::kSequencer) || !std::ranges::all_of(targets, lacks_role))
+    std::erase_if(targets, lacks_role);
   return targets;
 }
 
@@ -105,11 +112,10 @@ bool awaits_handover(const ConfigurationDraft& draft, NodeIndex index) {
 }
 
 // Returns whether the sequencer's machine lacks the tape, and another one has it or has not said.
-bool may_find_tape_elsewhere(const ConfigurationDraft& draft, MachineIndex machine) {
-  if (draft.view.machines[machine].health.has_tape) return false;
+bool may_find_tape_elsewhere(const ConfigurationDraft& draft, const NodeAssignment& sequencer) {
+  if (draft.view.machines[sequencer.machine].health.has_tape) return false;
   for (MachineIndex other = 0; other < draft.machines.size(); ++other) {
-    if (draft.setup.machines[other].has_role(Role::kSequencer) && draft.view.machines[other].health.has_tape)
-      return true;
+    if (may_have_tape(draft, other) && std::ranges::count(sequencer.failed_machines, other) == 0) return true;
   }
   return false;
 }
@@ -161,8 +167,13 @@ void handle_failed_nodes(ConfigurationDraft& draft) {
     if (!health.has_failed()) continue;
     const std::string reason = fmt::format("{} keeps failing: {}", draft.get_spec(index).name, health.failure);
     if (draft.get_spec(index).role == Role::kSequencer &&
-        (draft.is_tape_journalled || may_find_tape_elsewhere(draft, machine))) {
+        (draft.is_tape_journalled || may_find_tape_elsewhere(draft, draft.nodes[index]))) {
       mover.move_node(index);
+    } else if (draft.get_spec(index).role == Role::kSequencer &&
+               !draft.setup.machines[machine].has_role(Role::kSequencer)) {
+      // Its file may only have the tape's path.
+      draft.nodes[index].failed_machines.push_back(machine);
+      if (!mover.move_node(index)) draft.assign_node(index, draft.find_first_machine(Role::kSequencer));
     } else if (health.is_input_error) {
       draft.end_run(RunPhase::kRejected, health.failure);
     } else if (draft.is_replica(index)) {
@@ -211,10 +222,9 @@ void limit_sequencer_wait(ConfigurationDraft& draft, ConditionTimer<NodeIndex>& 
         draft.machines[machine].exclusion != Exclusion::kLost ||
         waits.observe_condition(index, draft.view.now) < draft.setup.timeouts.get_return_timeout())
       continue;
-    draft.end_run(RunPhase::kFailed,
-                  fmt::format("machine {} does not answer, and no other machine has the role `sequencer` and the tape; "
-                              "restore it and repeat the command",
-                              draft.get_machine_name(index)));
+    draft.end_run(RunPhase::kFailed, fmt::format("machine {} does not answer, and no other machine has the tape; "
+                                                 "restore it and repeat the command",
+                                                 draft.get_machine_name(index)));
   }
 }
 

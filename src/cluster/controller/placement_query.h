@@ -7,6 +7,19 @@
 
 namespace lomond {
 
+// The machine that had a replica at the end of a launch, before it handed the files over.
+struct ReplicaOrigin {
+  std::string machine_name;
+  LaunchNumber launch = 0;
+
+  bool operator==(const ReplicaOrigin&) const = default;
+};
+
+struct StoredReplica {
+  NodeIndex index = 0;
+  std::optional<ReplicaOrigin> origin;  // Set if it is such a copy, which only readers use.
+};
+
 // What an output directory or a machine has stored of the run's launches.
 struct StoredLaunch {
   AssignmentNumber version = 0;  // Of the configuration that made `placement`; 0 if there is no launch.bin.
@@ -15,6 +28,7 @@ struct StoredLaunch {
   LaunchNumber last_closed_number = 0;  // Likewise, the latest that a command has ended since the machine started.
   bool has_run_files = true;     // False if the machine has lost or deleted the files that it got when it joined.
   bool is_number_stored = true;  // False if last_number is only in the machine's memory.
+  std::vector<StoredReplica> replicas;  // Those that have a directory there.
 };
 
 // Returns whether the machine has a replica, and the placement is not merely that of the previous launch.

@@ -47,8 +47,6 @@ void restart_writer(ConfigurationDraft& draft, NodeIndex index, MachineIndex def
 // One of the two nodes must check the feed's seals again. Only the coordinator can do so without the tape.
 void restart_feed_nodes(ConfigurationDraft& draft, bool has_survivor) {
   draft.is_tape_journalled = false;
-  const auto can_sequence = [](const MachineSpec& machine) { return machine.has_role(Role::kSequencer); };
-  const auto tape_machine = std::ranges::find_if(draft.setup.machines, can_sequence) - draft.setup.machines.begin();
   const NodeIndex sequencer = draft.find_first_node(Role::kSequencer);
   const NodeIndex coordinator = draft.find_first_node(Role::kCoordinator);
   if (has_survivor && needs_engine_window(draft.setup) && is_running(draft, coordinator) &&
@@ -57,7 +55,7 @@ void restart_feed_nodes(ConfigurationDraft& draft, bool has_survivor) {
   } else {
     restart_coordinator(draft);
   }
-  restart_writer(draft, sequencer, static_cast<MachineIndex>(tape_machine), has_survivor);
+  restart_writer(draft, sequencer, draft.find_first_machine(Role::kSequencer), has_survivor);
 }
 
 }  // namespace
@@ -129,7 +127,8 @@ void restart_group_users(ConfigurationDraft& draft, std::uint32_t group_index, M
   draft.rebuilt_groups.push_back(group_index);
   draft.add_incident(
       fmt::format("journal group {} may have lost commits, so its sessions{} continue from the remaining records",
-                  group_index, has_feed ? " and the sequencer" : ""));
+                  group_index, has_feed ? " and the sequencer" : ""),
+      true);
 }
 
 void restart_finished_writers(ConfigurationDraft& draft) {

@@ -304,8 +304,8 @@ void ReplicaPolicy::report_restored_copies(ConfigurationDraft& draft) {
   }
   if (!has_all_copies || loss_time_ == kNever) return;
   const Duration duration = draft.view.now - std::exchange(loss_time_, kNever);
-  draft.add_incident(fmt::format("every journal group has three copies again, after {:.1f} s",
-                                 static_cast<double>(duration) / kSecond));
+  const double seconds = static_cast<double>(duration) / kSecond;
+  draft.add_incident(fmt::format("every journal group has three copies again, after {:.1f} s", seconds), true);
 }
 
 void ReplicaPolicy::check_quorum(ConfigurationDraft& draft, NodeIndex replica) {

@@ -39,7 +39,7 @@ class ReplicaPolicy {
   ConditionTimer<NodeIndex> blocked_replicas_;
   ConditionTimer<NodeIndex> peers_without_placement_;
   AssignmentNumber visited_version_ = 0;  // Its draft has no further GroupVisit.
-  Timestamp loss_time_ = kNever;  // When the first machine fell silent whose replica has no full copy again.
+  Timestamp loss_time_ = kNever;          // When the first machine fell silent whose replica has no full copy again.
 };
 
 }  // namespace lomond

@@ -19,7 +19,7 @@ bool can_lose_power(const FaultConfig& faults) {
 }
 
 Path get_replica_directory(const NodeContext& context) {
-  return Path(context.get_launch().directory) / "journal" / context.get_node().name;
+  return lomond::get_replica_directory(context.get_launch().directory, context.get_node().role_index);
 }
 
 ReplicaIdentity get_replica_identity(const NodeContext& context) {

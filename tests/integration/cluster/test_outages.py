@@ -38,7 +38,7 @@ def test_one_machine_commits_nothing_after_a_disk_is_abandoned(network, run):
     finish_program(run.launcher)
 
 
-def test_run_ends_when_its_only_sequencer_machine_is_lost(network, run):
+def start_with_one_sequencer_machine(network, run):
     network.start_machines(4, """feed = "unicast"
         [[machine]]
         name = "machine[1-3]"
@@ -50,8 +50,24 @@ def test_run_ends_when_its_only_sequencer_machine_is_lost(network, run):
         roles = ["sequencer"]""")
     run.start_launcher(SHORT_FAILURE_TIMEOUT + run.write_trader(), "--cluster", network.cluster_file)
     run.wait_for_hold()
+
+
+def test_machine_without_the_role_takes_over_the_sequencer(network, run):
+    start_with_one_sequencer_machine(network, run)
     network.power_off_machine(4)
-    assert "the role `sequencer` and the tape" in finish_program(run.launcher, 3).stderr
+    run.release_strategies()
+    finish_program(run.launcher)
+
+
+@pytest.mark.parametrize("other_content", [None, b"another file"])
+def test_run_ends_when_the_only_machine_with_its_tape_is_lost(network, run, other_content):
+    start_with_one_sequencer_machine(network, run)
+    [tape] = network.directory.glob("*.itch")
+    tape.unlink()
+    if other_content:
+        tape.write_bytes(other_content)
+    network.power_off_machine(4)
+    assert "no other machine has the tape" in finish_program(run.launcher, 3).stderr
 
 
 def test_run_ends_when_two_disks_of_a_group_stall(run):

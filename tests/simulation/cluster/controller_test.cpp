@@ -87,6 +87,15 @@ TEST(ControllerTest, WaitsForAMachineWithTheTape) {
   EXPECT_TRUE(launch.is_node_ready(kSequencer));
 }
 
+TEST(ControllerTest, MovesTheSequencerToAMachineWithTheTapeButWithoutTheRole) {
+  RunningLaunch launch(2);
+  launch.machines[kWorker + 1].has_tape = true;
+  launch.machines[kHead].power_off();
+  launch.run_for(6 * kSecond);
+  EXPECT_EQ(launch.get_latest().nodes[kSequencer].machine, kWorker + 1);
+  EXPECT_TRUE(launch.is_node_ready(kSequencer));
+}
+
 TEST(ControllerTest, EndsTheRunIfTheOnlyMachineWithTheTapeDoesNotReturn) {
   RunningLaunch launch(2);
   launch.machines[kHead].power_off();

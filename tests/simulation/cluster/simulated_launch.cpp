@@ -185,6 +185,7 @@ SimulatedLaunch::SimulatedLaunch(std::uint64_t seed, std::size_t worker_count, s
     }
   }
   while (machines.size() < setup.machines.size()) machines.emplace_back(*this, machines.size());
+  machines[kHead].has_tape = true;
   cluster_file_ = setup.machines;
   start_launch();
 }

@@ -40,7 +40,7 @@ class SimulatedMachine final : PeerEnvironment {
   MachineLoad load;
   double step_latency = 1e-3;
   bool is_leaving = false;  // It then powers off once it may exit.
-  bool has_tape = true;
+  bool has_tape = false;
   Timestamp tape_time = 0;
   StoredLaunch stored;
   bool can_store_placement = true;

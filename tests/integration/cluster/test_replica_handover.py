@@ -1,0 +1,67 @@
+"""Machines that get SIGTERM hand over the replicas of finished runs."""
+
+import pytest
+from harness import digest_exports, finish_program, generate_tape, run_program
+from machine_network import start_on_machines
+
+SPEC = '[cluster]\nfailure_timeout = "2s"\njournal_groups = 1\n[[strategy]]\ntype = "market_maker"\n'
+
+
+def format_machines(journal_numbers):
+    entries = [f'{{ name = "machine{number}", address = "192.0.2.{number}", roles = ["journal"] }}'
+               for number in journal_numbers]
+    roles = ["sequencer", "coordinator", "engine", "gateway", "host"]
+    head = f'{{ name = "machine1", address = "192.0.2.1", roles = {roles} }}'
+    return f'feed = "unicast"\nmachine = [{", ".join([head, *entries])}]\n'
+
+
+def write_cluster_file(network, journal_numbers):
+    network.cluster_file.write_text(f'secret_file = "secret"\n{format_machines(journal_numbers)}')
+
+
+def add_machines(network, numbers):
+    write_cluster_file(network, [*(network.agents.keys() - {1}), *numbers])
+    for number in numbers:
+        network.start_machine(number)
+
+
+def retire_machines(network, numbers):
+    for number in numbers:
+        network.agents[number].terminate()
+    assert [network.agents[number].wait(30) for number in numbers] == [0] * len(numbers)
+    for number in numbers:
+        network.power_off_machine(number)
+
+
+def list_replicas(network, numbers):
+    return [[path.name for path in network.directory.glob(f"data{number}/run-*/journal/*")] for number in numbers]
+
+
+@pytest.fixture
+def finished_run(network):
+    network.start_machines(4, format_machines([2, 3, 4]))
+    tape = generate_tape(network.directory / "day.itch", 5_000, 2)
+    launcher, output_directory = start_on_machines(network, tape, SPEC)
+    finish_program(launcher)
+    return output_directory
+
+
+def test_run_stays_readable_after_its_machines_are_replaced_twice(network, finished_run):
+    expected_digests = digest_exports(finished_run)
+    for old_numbers, new_numbers in (([2, 3, 4], [5, 6, 7]), ([5, 6, 7], [8, 9, 10])):
+        add_machines(network, new_numbers)
+        retire_machines(network, old_numbers)
+        assert sorted(list_replicas(network, new_numbers)) == [["journal-0"], ["journal-1"], ["journal-2"]]
+        assert digest_exports(finished_run) == expected_digests
+    write_cluster_file(network, [8, 9, 10])
+    output = run_program("verify", finished_run).stdout
+    assert b"on 3 replicas" in output and b"warning" not in output
+    run_program("collect", finished_run, "--delete-replicas", expected_status=None)
+    assert digest_exports(finished_run) == expected_digests
+    assert list_replicas(network, [8, 9, 10]) == [[], [], []]
+
+
+def test_machine_without_a_target_exits_and_keeps_its_replica(network, finished_run):
+    replicas = list_replicas(network, [2, 3, 4])
+    retire_machines(network, [2])
+    assert list_replicas(network, [2, 3, 4]) == replicas
