@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <thread>
 
@@ -75,6 +76,7 @@ void EventLoop::run_once(Duration timeout) {
   if (run_due_timers()) timeout = 0;
   if (!timers_.empty()) timeout = std::min(timeout, timers_.begin()->first - time_);
   timeout = std::clamp<Duration>(timeout, 0, 3600 * kSecond);
+  if (timeout > 0 && !std::ranges::all_of(sources_, &PolledSource::prepare_sleep)) timeout = 0;
   std::array<epoll_event, 256> events;
   const timespec wait_time{timeout / kSecond, timeout % kSecond};
   const int event_count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &wait_time, nullptr);
@@ -84,6 +86,8 @@ void EventLoop::run_once(Duration timeout) {
     ++event_count_;
     if (const auto handler = handlers_[events[index].data.fd]) (*handler)(events[index].events);
   }
+  // A handler may add or remove sources. One that is skipped as a result keeps the next pass from sleeping.
+  for (std::size_t index = 0; index < sources_.size();) event_count_ += sources_[index++]->poll_events() ? 1 : 0;
   run_timers();
 }
 

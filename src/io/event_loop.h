@@ -19,6 +19,16 @@ void sleep_for(Duration duration);
 class Timer;
 using TimerHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
+// Events that epoll cannot see, because they are in shared memory.
+class PolledSource {
+ public:
+  virtual ~PolledSource() = default;
+  // Returns false if an event is ready. Otherwise the next one must make a watched descriptor ready.
+  virtual bool prepare_sleep() = 0;
+  // Handles the ready events, and returns whether there were any.
+  virtual bool poll_events() = 0;
+};
+
 class EventLoop {
  public:
   using Callback = std::function<void()>;
@@ -30,6 +40,9 @@ class EventLoop {
   void watch_descriptor(int descriptor, std::uint32_t epoll_events, ReadinessHandler handler);
   void change_events(int descriptor, std::uint32_t epoll_events);
   void unwatch_descriptor(int descriptor);
+  // Each run_once polls every source after the descriptors.
+  void add_source(PolledSource& source) { sources_.push_back(&source); }
+  void remove_source(PolledSource& source) { std::erase(sources_, &source); }
 
   // Runs `callback` on the loop's thread. This is the only member that other threads may call.
   void post_callback(Callback callback);
@@ -43,7 +56,7 @@ class EventLoop {
   [[noreturn]] void run_forever();
   // Returns the monotonic time at which the current handlers or timers began to run.
   Timestamp get_time() const { return time_; }
-  // Rises with each ready descriptor.
+  // Rises with each ready descriptor or source.
   std::uint64_t get_event_count() const { return event_count_; }
 
  private:
@@ -55,6 +68,7 @@ class EventLoop {
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   std::vector<std::shared_ptr<ReadinessHandler>> handlers_;  // Indexed by descriptor.
+  std::vector<PolledSource*> sources_;
   TimerQueue timers_;
   // Those without a delay. Each send schedules one, so they need neither the clock nor an allocation.
   boost::intrusive::list<TimerHook, boost::intrusive::constant_time_size<false>> immediate_timers_;

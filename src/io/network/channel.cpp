@@ -11,8 +11,6 @@
 namespace lomond {
 namespace {
 constexpr std::size_t kKeySize = sizeof(SecretKey);
-// Linux caps it at net.core.wmem_max. The default would split a large frame among several wake-ups.
-constexpr int kLocalSendBufferSize = 1 << 20;
 
 std::string get_local_socket_name(const SecretKey& key, std::uint16_t port) {
   return fmt::format("lomond-channel-{:x}-{}", hash_bytes(derive_key(key, to_bytes("local socket"))), port);
@@ -129,7 +127,6 @@ void ChannelClient::connect() {
   if (const Endpoint previous = std::exchange(endpoint_, is_local ? endpoint_ : resolve_endpoint_());
       previous != endpoint_)
     failure_monitor_.reset();
-  if (is_local) set_socket_option(local_socket_.get(), SOL_SOCKET, SO_SNDBUF, kLocalSendBufferSize);
   FileDescriptor socket = is_local ? std::exchange(local_socket_, {}) : connect_tcp(endpoint_);
   channel_ = std::make_unique<Channel>(loop_, std::move(socket), key_, false, on_frame_, [this](const auto&) {
     channel_.reset();
@@ -138,7 +135,7 @@ void ChannelClient::connect() {
     reconnect_timer_.schedule_once(backoff_);
     if (std::exchange(is_connected_, false) && on_disconnect_) on_disconnect_();
   });
-  channel_->connection_.apply_network_faults();
+  if (is_local) channel_->connection_.use_shared_rings(SharedRings::Side::kClient);
   channel_->on_authenticated_ = [this, is_local] {
     if (prefers_local_socket_ && !is_local) {
       local_socket_ = connect_local(get_local_socket_name(key_, endpoint_.port), SOCK_STREAM);
@@ -164,7 +161,7 @@ void ChannelServer::offer_local_socket() {
   FileDescriptor socket = listen_local(get_local_socket_name(key_, port_), SOCK_STREAM);
   if (!socket.is_open()) return;
   local_listener_.emplace(loop_, std::move(socket), [this](FileDescriptor accepted) {
-    add_channel(std::move(accepted)).connection_.apply_network_faults();
+    add_channel(std::move(accepted)).connection_.use_shared_rings(SharedRings::Side::kServer);
   });
 }
 

@@ -73,8 +73,8 @@ class ChannelClient {
   ChannelClient(EventLoop& loop, EndpointResolver resolve_endpoint, const SecretKey& key,
                 EventLoop::Callback on_connect, Channel::FrameHandler on_frame, EventLoop::Callback on_disconnect = {});
 
-  // From now on, a server that offers a local socket in this network namespace is reached through that, which takes a
-  // third of TCP's CPU time. TCP still finds the server, and waits for its start.
+  // From now on, a server that offers a local socket in this network namespace is reached through that and
+  // SharedRings. TCP still finds the server, and waits for its start.
   void prefer_local_socket() { prefers_local_socket_ = true; }
 
   // Returns nullptr between on_disconnect and on_connect.

@@ -40,10 +40,15 @@ Connection::Connection(EventLoop& loop, FileDescriptor socket, InputHandler on_i
 }
 
 Connection::~Connection() {
-  if (is_open()) loop_.unwatch_descriptor(socket_.get());
+  if (is_open()) stop_watching();
 }
 
-void Connection::apply_network_faults() {
+void Connection::stop_watching() { rings_ ? rings_->stop_watching() : loop_.unwatch_descriptor(socket_.get()); }
+
+void Connection::use_shared_rings(SharedRings::Side side) {
+  stop_watching();
+  rings_ =
+      std::make_unique<SharedRings>(loop_, socket_, side, [this](std::uint32_t events) { handle_readiness(events); });
   faults_ = &get_injected_faults();
   reset_count_ = faults_->reset_count;
 }
@@ -57,13 +62,18 @@ Bytes& Connection::get_output() {
   return output_;
 }
 
+ssize_t Connection::send_backlog() {
+  const ByteSpan backlog = ByteSpan(output_).subspan(sent_size_);
+  if (rings_) return rings_->send_bytes(backlog);
+  return time_send([&] { return send(socket_.get(), backlog.data(), backlog.size(), MSG_NOSIGNAL | MSG_DONTWAIT); });
+}
+
 void Connection::flush_output() {
   if (!is_open()) return;
   if (get_backlog_size() > 0 && faults_->is_send_blocked) {
     if (!fault_retry_.is_scheduled()) fault_retry_.schedule_once(kSocketRetryDelay);
   } else if (get_backlog_size() > 0) {
-    const ssize_t size = time_send(
-        [&] { return send(socket_.get(), &output_[sent_size_], get_backlog_size(), MSG_NOSIGNAL | MSG_DONTWAIT); });
+    const ssize_t size = send_backlog();
     if (size < 0 && errno != EAGAIN && errno != EINTR) return close(std::generic_category().message(errno));
     sent_size_ += std::max<ssize_t>(size, 0);
     if (sent_size_ >= get_backlog_size()) {
@@ -81,11 +91,10 @@ void Connection::pause_input(bool is_paused) {
 
 void Connection::close(std::string reason) {
   if (!is_open()) return;
-  if (get_backlog_size() > 0)
-    send(socket_.get(), &output_[sent_size_], get_backlog_size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  if (get_backlog_size() > 0) send_backlog();
   output_.clear();
   sent_size_ = 0;
-  loop_.unwatch_descriptor(socket_.get());
+  stop_watching();
   socket_ = {};
   close_reason_ = std::move(reason);
   fault_retry_.cancel();
@@ -107,8 +116,9 @@ void Connection::handle_readiness(std::uint32_t events) {
 }
 
 void Connection::read_input() {
+  const std::span buffer(&input_[input_size_], std::min(input_.size() - input_size_, max_read_size_));
   const ssize_t size =
-      recv(socket_.get(), &input_[input_size_], std::min(input_.size() - input_size_, max_read_size_), MSG_DONTWAIT);
+      rings_ ? rings_->receive_bytes(buffer) : recv(socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
   if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
   if (size <= 0) return close(size == 0 ? "closed by peer" : std::generic_category().message(errno));
   input_size_ += size;
@@ -141,7 +151,8 @@ void Connection::update_events() {
   const bool is_socket_full = get_backlog_size() > 0 && (!deferred_work_.is_scheduled() || (events_ & EPOLLOUT) != 0);
   std::uint32_t events = (is_input_paused_ ? 0U : +EPOLLIN) | (is_socket_full ? +EPOLLOUT : 0U);
   if (fault_retry_.is_scheduled()) events = 0;
-  if (is_open() && std::exchange(events_, events) != events) loop_.change_events(socket_.get(), events);
+  if (!is_open() || std::exchange(events_, events) == events) return;
+  rings_ ? rings_->change_events(events) : loop_.change_events(socket_.get(), events);
 }
 
 Listener::Listener(EventLoop& loop, FileDescriptor socket, std::function<void(FileDescriptor)> on_accept)

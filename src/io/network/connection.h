@@ -5,6 +5,7 @@
 
 #include "io/event_loop.h"
 #include "io/injected_faults.h"
+#include "io/network/shared_rings.h"
 #include "io/network/socket.h"
 
 namespace lomond {
@@ -30,8 +31,8 @@ class Connection {
   void flush_output();
   // Collects later output for this long before it is sent.
   void set_send_delay(Duration delay) { send_delay_ = delay; }
-  // Makes the injected network faults affect this connection, even if its socket is local.
-  void apply_network_faults();
+  // Moves a new connection on a local socket to SharedRings. It replaces TCP, so the injected network faults affect it.
+  void use_shared_rings(SharedRings::Side side);
   // Bytes that the socket has not accepted yet.
   std::size_t get_backlog_size() const { return output_.size() - sent_size_; }
   // Reads at most this much per turn of the loop, so that a burst does not delay other connections.
@@ -44,6 +45,8 @@ class Connection {
 
  private:
   void handle_readiness(std::uint32_t events);
+  ssize_t send_backlog();
+  void stop_watching();
   void read_input();
   void offer_input();
   void run_deferred_work();
@@ -51,6 +54,7 @@ class Connection {
 
   EventLoop& loop_;
   FileDescriptor socket_;
+  std::unique_ptr<SharedRings> rings_;
   InputHandler on_input_;
   CloseHandler on_close_;
   Timer deferred_work_;
