@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include "base/clock.h"
 #include "io/scheduling.h"
 
 namespace lomond {
@@ -10,15 +11,13 @@ namespace {
 // A thread that the kernel has woken on the core waits for these polls, which take a few microseconds.
 constexpr int kPollsPerYield = 32;
 
-std::optional<TaskIndex> poll_sessions(TurnSelector& selector, std::atomic<bool>& is_polling) {
-  is_polling.store(true, std::memory_order_relaxed);
+std::optional<TaskIndex> poll_sessions(TurnSelector& selector) {
   std::optional<TaskIndex> index;
   for (int count = 0; count < kPollsPerYield; ++count) {
-    index = selector.take_session();
+    index = selector.take_session(get_monotonic_time());
     if (index) break;
     __builtin_ia32_pause();
   }
-  is_polling.store(false, std::memory_order_relaxed);
   return index;
 }
 
@@ -32,16 +31,16 @@ void start_turn(TaskSlot& slot, int core) {
 
 }  // namespace
 
-std::jthread start_core_poller(int core, Stage stage, DispatchState& dispatch) {
-  return std::jthread([core, stage, &dispatch](const std::stop_token& stop_token) {
+std::jthread start_core_poller(int core, Stage stage, TaskTable& table) {
+  return std::jthread([core, stage, &table](const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), "lomond-poller");
     set_thread_cores({core});
     set_thread_class(ThreadClass::kStep);
-    TurnSelector selector(dispatch, core);
+    TurnSelector selector(table, core);
     for (; !stop_token.stop_requested(); sched_yield()) {
       if (stage != Stage::kSession) continue;
-      if (const auto index = poll_sessions(selector, dispatch.cores[core].is_polling)) {
-        start_turn(dispatch.table.slots[*index], core);
+      if (const auto index = poll_sessions(selector)) {
+        start_turn(table.slots[*index], core);
       }
     }
   });

@@ -9,6 +9,6 @@
 namespace lomond {
 
 // Yields `core` to any other thread. In Stage::kSession it also runs ready sessions there, one turn at a time.
-std::jthread start_core_poller(int core, Stage stage, DispatchState& dispatch);
+std::jthread start_core_poller(int core, Stage stage, TaskTable& table);
 
 }  // namespace lomond

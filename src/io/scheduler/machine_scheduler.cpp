@@ -25,10 +25,7 @@ bool is_service(Stage stage) { return std::ranges::count(kServiceStages, stage) 
 class MachineScheduler {
  public:
   MachineScheduler(TaskTable& table, const CoreList& cores)
-      : cores_(cores),
-        dispatch_{table, std::vector<DispatchState::Core>(std::ranges::max(cores) + 1)},
-        policy_(cores),
-        bulk_cores_(policy_.get_cores(Stage::kBulk)) {}
+      : cores_(cores), table_(table), policy_(cores), bulk_cores_(policy_.get_cores(Stage::kBulk)) {}
 
   void update_schedule() {
     policy_.update_loads(measure_loads());
@@ -59,7 +56,7 @@ class MachineScheduler {
     const Duration other_time = core_times_.busy - start_times.busy - (own_cpu_time_ - own_start_time);
     MachineLoads loads{.foreign = static_cast<double>(other_time) / interval,
                        .idle = static_cast<double>(core_times_.idle - start_times.idle) / interval};
-    while (tasks_.size() < dispatch_.table.slot_count) tasks_.push_back({&dispatch_.table.slots[tasks_.size()]});
+    while (tasks_.size() < table_.slot_count) tasks_.push_back({&table_.slots[tasks_.size()]});
     for (Task& task : tasks_) {
       const double load = measure_task(task, interval);
       loads.stages[task.stage] += load;
@@ -112,7 +109,7 @@ class MachineScheduler {
     for (const Stage stage : kStepStages) {
       for (const int core : policy_.get_cores(stage)) {
         if (pollers_.insert(stopping_pollers_.extract({core, stage})).inserted) continue;
-        pollers_[{core, stage}] = start_core_poller(core, stage, dispatch_);
+        pollers_[{core, stage}] = start_core_poller(core, stage, table_);
       }
     }
     for (auto& [key, poller] : stopping_pollers_) poller.request_stop();
@@ -170,7 +167,7 @@ class MachineScheduler {
   using Pollers = std::map<std::pair<int, Stage>, std::jthread>;
 
   const CoreList cores_;
-  DispatchState dispatch_;
+  TaskTable& table_;
   CorePolicy policy_;
   CoreList bulk_cores_;
   std::vector<Task> tasks_;  // By TaskIndex.

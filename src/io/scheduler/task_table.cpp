@@ -21,6 +21,8 @@ std::size_t get_priority(double slack) {
 
 }  // namespace
 
+Duration get_move_delay(std::size_t priority) { return priority == 0 ? 80 * kMicrosecond : kMillisecond; }
+
 ScheduledTask::ScheduledTask(TaskTable& table, Stage stage, pid_t task_id) : table_(table) {
   const pid_t owner_id = getpid();
   for (pid_t free_id = 0; !table.slots[index_].owner_id.compare_exchange_strong(free_id, owner_id); free_id = 0) {
@@ -39,10 +41,13 @@ ScheduledTask::~ScheduledTask() {
   table_.slots[index_].owner_id = 0;
 }
 
-void ScheduledTask::grant_turn(double slack) {
+void ScheduledTask::grant_turn(double slack, Timestamp now) {
   TaskSlot& slot = table_.slots[index_];
+  const std::size_t priority = get_priority(slack);
+  slot.move_time.store(now + get_move_delay(priority), std::memory_order_relaxed);
+  slot.rank.store(now + static_cast<Duration>(std::clamp(slack, -1.0, 0.0) * kSecond), std::memory_order_relaxed);
   slot.turn_signal.count_change();
-  if (slot.is_dispatched) table_.ready_sessions[get_priority(slack)][index_ / 64] |= std::uint64_t{1} << index_ % 64;
+  if (slot.is_dispatched) table_.ready_sessions[priority][index_ / 64] |= std::uint64_t{1} << index_ % 64;
   // Otherwise the scheduler wakes the session when it clears is_dispatched.
   if (!slot.is_dispatched) Futex::wake_waiters(&slot.turn_signal);
 }

@@ -21,6 +21,9 @@ struct alignas(64) TaskSlot {
   std::atomic<bool> is_dispatched;  // Its turns wait for a core of Stage::kSession.
   std::atomic<int> core;            // To which it is pinned, or kNoCore.
   Futex turn_signal;
+  // Of the turn that is ready.
+  std::atomic<Timestamp> move_time;    // From then on, any core may run it.
+  std::atomic<std::int64_t> rank;      // Within a priority, a core runs the least first.
   std::atomic<Duration> polling_time;  // The part of its CPU time that is no load; see BusyPoller.
 };
 
@@ -33,6 +36,9 @@ struct TaskTable {
   std::array<TaskSlot, kMaxTaskCount> slots;
 };
 
+// How long a ready session waits for its own core. See journal/decisions/urgent-turns.md.
+Duration get_move_delay(std::size_t priority);
+
 // Owns a slot. The scheduler frees those of a node that has ended.
 class ScheduledTask {
  public:
@@ -44,9 +50,9 @@ class ScheduledTask {
   TaskIndex get_index() const { return index_; }
   TaskSlot& get_slot() const { return table_.slots[index_]; }
   void set_task_id(pid_t task_id) { table_.slots[index_].task_id = task_id; }
-  // Wakes the waiter of the slot's turn_signal. `slack` is 0 for a session on the run's critical path, and 1 for one
-  // that is as far ahead as it may be.
-  void grant_turn(double slack);
+  // Wakes the waiter of the slot's turn_signal. `slack` is at most 0 for a session that should not miss the next
+  // round, and 1 for one that is as far ahead as it may be. The least slack runs first.
+  void grant_turn(double slack, Timestamp now);
 
  private:
   TaskTable& table_;

@@ -1,37 +1,68 @@
 #include "io/scheduler/turn_selector.h"
 
+#include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace lomond {
+namespace {
 
-std::optional<TaskIndex> TurnSelector::take_session() {
-  for (const bool may_steal : {false, true}) {
-    for (std::size_t priority = 0; priority < kPriorityCount; ++priority) {
-      if (const auto index = take_session(priority, may_steal || priority == 0)) return index;
+constexpr std::uint64_t get_bit(TaskIndex index) { return std::uint64_t{1} << index % 64; }
+
+}  // namespace
+
+template <typename GetMask, typename Visitor>
+void TurnSelector::visit_ready_sessions(std::size_t priority, GetMask get_mask, Visitor visit) const {
+  for (TaskIndex word_index = 0, word_count = (table_.slot_count + 63) / 64; word_index < word_count; ++word_index) {
+    for (std::uint64_t bits = table_.ready_sessions[priority][word_index] & get_mask(word_index); bits != 0;
+         bits &= bits - 1) {
+      visit(word_index * 64 + std::countr_zero(bits));
     }
   }
+}
+
+std::optional<TaskIndex> TurnSelector::take_session(Timestamp now) {
+  std::optional<TaskIndex> index = take_own_session(0);
+  if (!index) index = take_overdue_session(0, now);
+  for (std::size_t priority = 1; priority < kPriorityCount && !index; ++priority) index = take_own_session(priority);
+  for (std::size_t priority = 1; priority < kPriorityCount && !index; ++priority)
+    index = take_overdue_session(priority, now);
+  return index;
+}
+
+std::optional<TaskIndex> TurnSelector::take_own_session(std::size_t priority) {
+  std::pair first(kNever, TaskIndex{});
+  visit_ready_sessions(
+      priority, [this](TaskIndex word_index) { return own_sessions_[word_index]; },
+      [&](TaskIndex index) {
+        const TaskSlot& slot = table_.slots[index];
+        if (slot.core == core_) {
+          first = std::min(first, {slot.rank, index});
+        } else {
+          own_sessions_[index / 64] &= ~get_bit(index);
+        }
+      });
+  return first.first != kNever && claim_session(priority, first.second) ? std::optional(first.second) : std::nullopt;
+}
+
+std::optional<TaskIndex> TurnSelector::take_overdue_session(std::size_t priority, Timestamp now) {
+  if (now < search_times_[priority]) return std::nullopt;
+  std::pair first(kNever, TaskIndex{});
+  visit_ready_sessions(
+      priority, [](TaskIndex) { return UINT64_MAX; },
+      [&](TaskIndex index) {
+        const TaskSlot& slot = table_.slots[index];
+        first = std::min(first, {slot.core == kNoCore || slot.core == core_ ? 0 : slot.move_time.load(), index});
+      });
+  if (first.first <= now) return claim_session(priority, first.second) ? std::optional(first.second) : std::nullopt;
+  search_times_[priority] = std::min(first.first, now + get_move_delay(priority));
   return std::nullopt;
 }
 
-std::optional<TaskIndex> TurnSelector::take_session(std::size_t priority, bool may_steal) {
-  TaskTable& table = dispatch_.table;
-  const TaskIndex word_count = (table.slot_count + 63) / 64;
-  for (TaskIndex word_index = 0; word_index < word_count; ++word_index) {
-    std::atomic<std::uint64_t>& word = table.ready_sessions[priority][word_index];
-    for (std::uint64_t bits = word & (may_steal ? UINT64_MAX : own_sessions_[word_index]); bits != 0;
-         bits &= bits - 1) {
-      const std::uint64_t bit = bits & -bits;
-      const TaskIndex index = word_index * 64 + std::countr_zero(bit);
-      if (const int core = table.slots[index].core; core != core_) {
-        own_sessions_[word_index] &= ~bit;
-        if (!may_steal || (core != kNoCore && dispatch_.cores[core].is_polling)) continue;
-      }
-      if ((word.fetch_and(~bit) & bit) == 0) continue;
-      own_sessions_[word_index] |= bit;
-      return index;
-    }
-  }
-  return std::nullopt;
+bool TurnSelector::claim_session(std::size_t priority, TaskIndex index) {
+  if ((table_.ready_sessions[priority][index / 64].fetch_and(~get_bit(index)) & get_bit(index)) == 0) return false;
+  own_sessions_[index / 64] |= get_bit(index);
+  return true;
 }
 
 }  // namespace lomond

@@ -2,35 +2,32 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "io/scheduler/task_table.h"
 
 namespace lomond {
 
-// What the cores of Stage::kSession share.
-struct DispatchState {
-  struct alignas(64) Core {
-    std::atomic<bool> is_polling;  // It is about to take its own ready sessions.
-  };
-  TaskTable& table;
-  std::vector<Core> cores;
-};
-
 class TurnSelector {
  public:
-  TurnSelector(DispatchState& dispatch, int core) : dispatch_(dispatch), core_(core) {}
+  TurnSelector(TaskTable& table, int core) : table_(table), core_(core) {}
 
-  // Removes a ready session. The most urgent ones take any free core, and the others move only to a core that has no
-  // ready session of its own. The caller must set the slot's core.
-  std::optional<TaskIndex> take_session();
+  // Removes a ready session. A turn on another core finds its caches cold, so a session moves only after its
+  // move_time: an urgent one to a core without urgent sessions, and any other to a core without ready sessions. The
+  // caller must set the slot's core.
+  std::optional<TaskIndex> take_session(Timestamp now);
 
  private:
-  std::optional<TaskIndex> take_session(std::size_t priority, bool may_steal);
+  std::optional<TaskIndex> take_own_session(std::size_t priority);
+  std::optional<TaskIndex> take_overdue_session(std::size_t priority, Timestamp now);
+  bool claim_session(std::size_t priority, TaskIndex index);
+  template <typename GetMask, typename Visitor>
+  void visit_ready_sessions(std::size_t priority, GetMask get_mask, Visitor visit) const;
 
-  DispatchState& dispatch_;
+  TaskTable& table_;
   const int core_;
-  std::array<std::uint64_t, kMaxTaskCount / 64> own_sessions_{};  // Their last turn here left their caches warm.
+  std::array<std::uint64_t, kMaxTaskCount / 64> own_sessions_{};  // They may have moved to another core since.
+  // Reading the slots of other cores slows the relay that writes them, so each search sets the time of the next.
+  std::array<Timestamp, kPriorityCount> search_times_{};
 };
 
 }  // namespace lomond

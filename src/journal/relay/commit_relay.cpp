@@ -120,7 +120,7 @@ class CommitRelay::Implementation final : RelayEnvironment {
   }
 
   void wake_writer(MailboxIndex index, double slack) override {
-    writers_[index]->task->grant_turn(std::min(slack, 1.0));
+    writers_[index]->task->grant_turn(std::min(slack, 1.0), get_loop().get_time());
   }
 
   const RelayConfig config_;

@@ -7,9 +7,11 @@ namespace {
 
 constexpr Duration kMaxHoldDuration = 200 * kMicrosecond;
 // A writer is critical if it has this share of the steps that the most urgent one has left in the window.
-constexpr double kCriticalShare = 0.65;
-// About a third of the steps that the busiest session of a night makes in one window.
-constexpr double kStepSizeSampleCount = 1024;
+constexpr double kCriticalShare = 0.8;
+// With more than this share, it falls behind unless it makes some steps in consecutive rounds.
+constexpr double kUrgentShare = 0.5;
+// About the steps that the busiest session of a night makes in one slice.
+constexpr double kStepSizeSampleCount = 256;
 // Fewer records cost less at the end of their round than in a message of their own.
 constexpr std::size_t kMinPartRecordCount = 16;
 // While a large round is in flight, the relay looks this often for the records of the next.
@@ -37,6 +39,7 @@ void LocalRoundPolicy::add_record(Writer& writer, double progress, Timestamp now
 }
 
 void LocalRoundPolicy::end_turn(Writer& writer) {
+  writer.urgency = 0;
   if (std::exchange(writer.is_critical, false) && writer.hold_number == open_round_number_) --held_writer_count_;
 }
 
@@ -91,9 +94,12 @@ void LocalRoundPolicy::select_critical_writers() {
   };
   double max_urgency = 0;
   for (const Writer* writer : flight_writers_) max_urgency = std::max(max_urgency, get_urgency(writer));
-  const double min_urgency = kCriticalShare * std::max(std::exchange(previous_max_urgency_, max_urgency), max_urgency);
+  max_urgency = std::max(std::exchange(previous_max_urgency_, max_urgency), max_urgency);
+  if (max_urgency == 0) return;
   for (Writer* writer : flight_writers_) {
-    if (get_urgency(writer) <= min_urgency || std::exchange(writer->is_critical, true)) continue;
+    const double share = get_urgency(writer) / max_urgency;
+    if (share > kUrgentShare) writer->urgency = share;
+    if (share <= kCriticalShare || std::exchange(writer->is_critical, true)) continue;
     writer->hold_number = open_round_number_;
     ++held_writer_count_;
   }

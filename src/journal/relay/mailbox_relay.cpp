@@ -12,7 +12,7 @@ namespace {
 
 // Each reply wakes a process, so a long series of them would delay the next record of the first.
 constexpr std::size_t kMaxRepliesPerPass = 16;
-// Leaves the scheduler's highest priority to the critical writers.
+// Leaves the scheduler's highest priority to the urgent writers.
 constexpr double kMinSlack = 1.0 / 64;
 
 std::unique_ptr<RoundPolicy> make_round_policy(const GroupClient& group) {
@@ -171,8 +171,8 @@ void MailboxRelay::handle_commit(Client& client, const RecordBatch& records) {
   const bool is_finished = writer.is_committed() || writer.get_phase() != StreamWriter::Phase::kWriting;
   if (client.state != State::kCommitting || !is_finished) return;
   queue_reply(client);
-  // The next round waits for its turn, which can overlap the other commits of this one.
-  if (!client.is_critical) return;
+  // Its turn must end before the next round, and can overlap the other commits of this one.
+  if (client.urgency == 0) return;
   client.commit_time = client.group->client.environment.get_time();
   send_reply(client);
 }
@@ -189,8 +189,8 @@ void MailboxRelay::send_reply(Client& client) {
   client.mailbox.commit_time = client.commit_time;
   client.mailbox.request.store(RelayRequest::kNone, std::memory_order_release);
   const double slack = client.has_steps() ? client.progress - std::ranges::min(min_progress_) : client.progress;
-  const bool is_urgent = client.is_critical || client.progress == kRealTimeProgress;
-  environment_.wake_writer(client.index, is_urgent ? 0 : std::max(slack, kMinSlack));
+  const double urgency = client.progress == kRealTimeProgress ? 1 : client.urgency;
+  environment_.wake_writer(client.index, urgency > 0 ? -urgency : std::max(slack, kMinSlack));
 }
 
 }  // namespace lomond::journal

@@ -16,7 +16,8 @@ class RelayEnvironment {
   virtual GroupRouter& get_router() = 0;
   // Called for each commit, with its records, and when the stream's writer stops.
   virtual void publish_commit(MailboxIndex index, const RecordBatch& records, const ChainWriter& writer) = 0;
-  // The mailbox has its reply. `slack` is how far its writer is ahead of the slowest one, in units of progress.
+  // The mailbox has its reply. `slack` is minus its writer's urgency, or else how far that is ahead of the slowest one,
+  // in units of progress.
   virtual void wake_writer(MailboxIndex index, double slack) = 0;
 };
 

@@ -30,6 +30,7 @@ class RoundPolicy {
     std::uint64_t round_number = 0;
     double step_count = 0;     // Of the steps in step_size.
     double return_rate = 1;    // The share of its recent turns that were short enough for a hold.
+    double urgency = 0;        // Positive if it should not miss the round after its commit. The greatest runs first.
     bool is_critical = false;  // The round after its commit waits for its next record.
 
     bool has_steps() const { return kRealTimeProgress < progress && progress < kBackgroundProgress; }

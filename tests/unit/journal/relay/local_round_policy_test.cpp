@@ -80,6 +80,22 @@ TEST_F(LocalRoundPolicyTest, WriterThatHoldsTheWindowBecomesCritical) {
   EXPECT_FALSE(busy.is_critical);
 }
 
+TEST_F(LocalRoundPolicyTest, NoRoundIsHeldForAWriterThatIsOnlyUrgent) {
+  EXPECT_EQ(light.urgency, 0);
+  commit_records({&busy, &light});
+  for (int count = 0; count < 3; ++count) {
+    policy.add_record(busy, busy.progress + 1e-4, now);
+    policy.add_record(other, busy.progress + 0.5e-4 * count, now);
+    send_last_part();
+    commit_records({&busy, &other});
+  }
+  EXPECT_NEAR(other.urgency, 2.0 / 3, 0.01);
+  EXPECT_GT(busy.urgency, other.urgency);
+  policy.add_record(busy, busy.progress + 1e-4, now);
+  EXPECT_EQ(busy.urgency, 0);
+  EXPECT_EQ(send_last_part(), 1);
+}
+
 TEST_F(LocalRoundPolicyTest, LateWriterJoinsTheFollowingRound) {
   commit_records({&busy, &light});
   policy.add_record(light, 0.1, now);
