@@ -2,6 +2,8 @@
 // products of each pair of keyed words.
 #pragma once
 
+#include <immintrin.h>
+
 #include <cstring>
 
 #include "base/hash.h"
@@ -37,6 +39,18 @@ inline bool has_fast_event_hash() { return __builtin_cpu_supports("pclmul"); }
     asm volatile("pclmulqdq $0x10, %0, %0" : "+x"(words));
     return words;
   });
+}
+
+inline bool has_avx2_event_hash() { return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("vpclmulqdq"); }
+
+// Requires has_avx2_event_hash. Each multiplication makes two products.
+[[gnu::target("avx2,vpclmulqdq")]] inline EventHash hash_event_with_avx2(const MarketEvent& event) {
+  const auto* words = reinterpret_cast<const __m256i_u*>(&event);
+  const auto* keys = reinterpret_cast<const __m256i_u*>(kEventHashKeys.data());
+  const __m256i low = _mm256_loadu_si256(words) ^ _mm256_loadu_si256(keys);
+  const __m256i high = _mm256_loadu_si256(words + 1) ^ _mm256_loadu_si256(keys + 1);
+  const __m256i sums = _mm256_clmulepi64_epi128(low, low, 0x10) ^ _mm256_clmulepi64_epi128(high, high, 0x10);
+  return std::bit_cast<EventHash>(_mm256_castsi256_si128(sums) ^ _mm256_extracti128_si256(sums, 1));
 }
 
 inline EventHash hash_event_portably(const MarketEvent& event) {

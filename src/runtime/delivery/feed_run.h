@@ -1,7 +1,7 @@
 // The inner loop of delivery: consecutive inputs that are all feed events, and no part of a snapshot.
 #pragma once
 
-#include "runtime/delivery/event_digest.h"
+#include "runtime/delivery/environment.h"
 #include "runtime/delivery/event_merger.h"
 #include "runtime/stream/session_entries.h"
 
@@ -9,7 +9,7 @@ namespace lomond {
 
 // Valid until the next input is taken from its queue.
 struct FeedRun {
-  std::span<const MarketEvent* const> events;  // Of an EventMerger's batch.
+  std::span<const MarketEvent* const> events;  // Of an EventMerger's batch. At most kFeedDelayBlockSize.
   const Duration* delays = nullptr;
   Timestamp end_time = 0;  // The run ends before the first event with a later delivery time or a key out of order.
 
@@ -23,25 +23,34 @@ struct FeedRun {
   Timestamp get_next_time() const { return std::max(time, get_key_time(events[count]->key) + delays[count]); }
 
   // Calls consume(event, delivery_time) until it returns false or the run ends. An event for which it throws does not
-  // count as consumed.
+  // count as consumed. Requires that none has been consumed yet.
   template <typename Consumer>
   [[gnu::always_inline]] void consume_events(Consumer consume) {
-    for (std::size_t index = count; index < events.size();) {
-      __builtin_prefetch(*(events.data() + index + kEventPrefetchDistance));
-      const MarketEvent& event = *events[index];
-      const Timestamp next_time = std::max(time, get_key_time(event.key) + delays[index]);
-      if (next_time > end_time || event.key < next_key) return;
-      const EventHash hash = hash_event(event);
-      const std::uint64_t next_digest = chain_event_hash(digest, hash, next_time);
-      next_key = event.key + 1;
-      const bool can_continue = consume(event, next_time);
-      time = next_time;
-      digest = next_digest;
-      checksum.add_event(event.key, fold_event_hash(hash));
-      count = ++index;
-      if (!can_continue) return;
+    std::array<Timestamp, kFeedDelayBlockSize> times;
+    // Copies, which no call of `consume` can change.
+    const FeedRun start = *this;
+    Timestamp event_time = start.time;
+    TapeKey min_key = start.next_key;
+    std::size_t index = 0;
+    try {
+      for (bool can_continue = true; can_continue && index < start.events.size(); ++index) {
+        __builtin_prefetch(*(start.events.data() + index + kEventPrefetchDistance));
+        const MarketEvent& event = *start.events[index];
+        event_time = std::max(event_time, get_key_time(event.key) + start.delays[index]);
+        if (event_time > start.end_time || event.key < min_key) break;
+        min_key = event.key + 1;
+        times[index] = event_time;
+        can_continue = consume(event, event_time);
+      }
+    } catch (...) {
+      record_events({times.data(), index});
+      throw;
     }
+    record_events({times.data(), index});
   }
+
+  // Counts and digests the first events, whose delivery times are `times`.
+  void record_events(std::span<const Timestamp> times);
 };
 
 }  // namespace lomond

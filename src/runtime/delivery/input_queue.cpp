@@ -62,7 +62,7 @@ const Input* InputQueue::take_input(Timestamp barrier) {
 }
 
 FeedRun InputQueue::peek_feed_run(Timestamp barrier, std::uint64_t max_count, std::uint64_t digest) {
-  if (!feed_.has_event() || feed_.is_in_snapshot() || !has_fast_event_hash()) return {};
+  if (!feed_.has_event() || feed_.is_in_snapshot()) return {};
   if (has_compute_delay_ || is_feed_timed_) return {};
   apply_timer_commands();
   const Timestamp first_time = get_feed_time();

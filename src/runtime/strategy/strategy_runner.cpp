@@ -228,8 +228,9 @@ void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
         file_use_check();
       }
     }
+    CallId next_call = first_index;
     run.consume_events([&](const MarketEvent& feed_event, Timestamp time) __attribute__((always_inline)) {
-      current_call.store(first_index + run.count, std::memory_order_relaxed);
+      current_call.store(next_call++, std::memory_order_relaxed);
       context_.begin_input(time, get_key_time(feed_event.key));
       if (const InstrumentId id = context_.apply_quantity_change(feed_event); id != kNoInstrument) [[likely]] {
         MarketEvent event = feed_event;

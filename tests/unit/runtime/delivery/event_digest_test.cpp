@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "runtime/delivery/feed_checksums.h"
+#include "runtime/delivery/feed_run.h"
 #include "runtime/delivery/input.h"
 
 namespace lomond {
@@ -40,6 +42,36 @@ TEST(EventDigest, PortableHashEqualsTheFastOne) {
     for (const int half : {0, 1})
       EXPECT_EQ(std::uint64_t{hash_event_portably(event)[half]}, std::uint64_t{hash_event(event)[half]});
   }
+}
+
+TEST(EventDigest, RunThatThrowsDigestsTheEarlierEventsAsSingleInputsDo) {
+  Random random(2);
+  std::array<MarketEvent, 5> events;
+  std::array<const MarketEvent*, events.size() + kEventPrefetchDistance> pointers{};
+  const std::array<Duration, events.size()> delays{7, 0, 3, 9, 9};
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    EventWords words{};
+    std::ranges::generate(words, [&] { return random.draw_bits(); });
+    events[index] = std::bit_cast<MarketEvent>(words);
+    events[index].key = (100 + index) << 16;
+    pointers[index] = &events[index];
+  }
+  FeedRun run{{pointers.data(), events.size()}, delays.data(), kNever};
+  std::uint64_t expected_digest = 0;
+  FeedChecksum expected_checksum;
+  const auto consume_event = [&](const MarketEvent& event, Timestamp time) {
+    if (&event == &events.back()) throw std::runtime_error("callback failure");
+    expected_digest = extend_digest(expected_digest, Input{.delivery_time = time, .event = &event});
+    add_to_checksum(expected_checksum, event);
+    return true;
+  };
+  EXPECT_THROW(run.consume_events(consume_event), std::runtime_error);
+  EXPECT_EQ(run.count, 4);
+  EXPECT_EQ(run.time, 112);
+  EXPECT_EQ(run.next_key, events[3].key + 1);
+  EXPECT_EQ(run.digest, expected_digest);
+  EXPECT_EQ(run.checksum.sum, expected_checksum.sum);
+  EXPECT_EQ(run.checksum.weighted_sum, expected_checksum.weighted_sum);
 }
 
 }  // namespace
