@@ -62,7 +62,7 @@ void Session::open_stream() {
   writer_.emplace(*sink_);
   if (sink_->get_record_count() == 0) sink_->append_record(encode_session_header(setup_.header));
   if (setup_.staged_record == nullptr) return;
-  if (const ByteSpan record = setup_.staged_record->find_record(sink_->get_record_count()); !record.empty()) {
+  if (const Bytes record = setup_.staged_record->find_record(sink_->get_record_count()); !record.empty()) {
     sink_->append_record(record);
     sink_->wait_for_commit();
   }

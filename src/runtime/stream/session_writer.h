@@ -30,6 +30,7 @@ class SessionWriter {
     write_frontier(input_count, input_digest);
     sink_.append_record(record_);
     record_.clear();
+    staged_progress_ = {};
   }
 
   // Stores what append_record would append, and keeps the record open. Appends one that is too large for that.
@@ -41,7 +42,11 @@ class SessionWriter {
     const bool is_too_large = record_.size() > StagedRecord::kMaxSize;
     if (is_too_large) sink_.append_record(record_);
     sink_.wait_for_commit();
-    if (!is_too_large) staged_record.store_record(sink_.get_record_count(), record_);
+    if (is_too_large) {
+      staged_progress_ = {};
+    } else {
+      staged_record.store_record(sink_.get_record_count(), record_, open_size, staged_progress_);
+    }
     record_.resize(is_too_large ? 0 : open_size);
   }
 
@@ -56,6 +61,7 @@ class SessionWriter {
 
   RecordSink& sink_;
   Bytes record_;
+  StagedRecord::Progress staged_progress_;
   EntryContext context_;
 };
 

@@ -8,29 +8,40 @@
 
 namespace lomond {
 
-// Zeroed memory is a valid, empty value.
+// Zeroed memory is a valid, empty value. A record is a body that only grows and a short tail that each version
+// replaces, so storing it again costs only its new bytes.
 class StagedRecord {
  public:
   static constexpr std::size_t kMaxSize = 128 << 10;
+  static constexpr std::size_t kMaxUnstableSize = 64;
 
-  // Requires that all records before record_index are committed. If the process dies meanwhile, the previous content
+  // What the writer has stored of its open record. It keeps this in private memory, and resets it for each record.
+  struct Progress {
+    std::size_t body_size = 0;
+    std::uint64_t body_checksum = 0;
+  };
+
+  // Later versions of the record must have the same first stable_size bytes, which kMaxUnstableSize follow at most.
+  // Requires that all records before record_index are committed. If the process dies meanwhile, the previous version
   // remains.
-  void store_record(std::uint64_t record_index, ByteSpan record);
-  // Returns the last intact content that was stored for record_index, or an empty span.
-  ByteSpan find_record(std::uint64_t record_index) const;
-  void clear_records() {
-    for (Slot& slot : slots_) slot.checksum = slot.size = 0;
-  }
+  void store_record(std::uint64_t record_index, ByteSpan record, std::size_t stable_size, Progress& progress);
+  // Returns the last intact version that was stored for record_index, or no bytes.
+  Bytes find_record(std::uint64_t record_index) const;
+  void clear_records() { tails_ = {}; }
 
  private:
-  struct Slot {
-    std::uint64_t checksum;  // Of the content and its record index.
-    std::uint64_t size;
-    std::array<std::uint8_t, kMaxSize> content;
+  static constexpr std::size_t kBlockSize = 128;  // The body has whole blocks.
+
+  struct Tail {
+    std::uint64_t checksum;  // Of the body, the tail and the record index.
+    std::uint32_t body_size;
+    std::uint32_t size;
+    std::array<std::uint8_t, kBlockSize + kMaxUnstableSize> content;
   };
 
   std::uint64_t store_count_;
-  std::array<Slot, 2> slots_;
+  std::array<Tail, 2> tails_;
+  std::array<std::uint8_t, kMaxSize> body_;
 };
 
 }  // namespace lomond
