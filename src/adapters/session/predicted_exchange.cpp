@@ -1,17 +1,39 @@
 #include "adapters/session/predicted_exchange.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace lomond {
 
-PredictedExchange::PredictedExchange(SessionVenue& venue, const ExchangeRequest& request)
+PredictedExchange::PredictedExchange(const ExchangeRequest& request)
     : orders_(request.orders.begin(), request.orders.end()),
       end_time_(request.prediction_end_time),
       forecast_duration_(request.forecast_duration),
       confirmed_count_(orders_.size()) {
   orders_.insert(orders_.end(), request.predicted_orders.begin(), request.predicted_orders.end());
+}
+
+void PredictedExchange::begin_matching(SessionVenue& venue) const {
   venue.set_forecast_duration(0);
   venue.begin_exchange(orders_, end_time_ - 1);
+}
+
+MatchedPrediction PredictedExchange::read_result(const SessionVenue& venue) const {
+  MatchedPrediction result{{venue.get_reports().begin(), venue.get_reports().end()}, {}, venue.get_next_report_time()};
+  for (std::size_t index = 0; index <= orders_.size(); ++index)
+    result.preceding_counts.push_back(venue.count_reports_before(index));
+  return result;
+}
+
+void PredictedExchange::set_result(MatchedPrediction result) {
+  const std::vector<std::uint64_t>& counts = result.preceding_counts;
+  if (counts.size() != orders_.size() + 1 || !std::ranges::is_sorted(counts) ||
+      counts.back() != result.reports.size()) {
+    throw Error("the venue's {} report counts do not fit a prediction with {} orders and {} reports", counts.size(),
+                orders_.size(), result.reports.size());
+  }
+  result_ = std::move(result);
 }
 
 std::span<const TimedOrder> PredictedExchange::confirm_request(const ExchangeRequest& request) {
@@ -27,15 +49,14 @@ std::span<const TimedOrder> PredictedExchange::confirm_request(const ExchangeReq
                 confirmed_count_);
   }
   forecast_duration_ = request.forecast_duration;
-  is_first_request_ = false;
   return {order, request.orders.end()};
 }
 
-void PredictedExchange::write_reply(const SessionVenue& venue, ExchangeReply& reply) {
+void PredictedExchange::write_reply(ExchangeReply& reply) {
   // These reports and this time hold whether or not the next predicted order arrives.
-  const std::span reports = venue.get_reports().first(venue.count_reports_before(confirmed_count_));
+  const std::span reports = std::span(result_->reports).first(result_->preceding_counts[confirmed_count_]);
   const Timestamp end_time =
-      confirmed_count_ < orders_.size() ? orders_[confirmed_count_].arrival_time + 1 : venue.get_next_report_time();
+      confirmed_count_ < orders_.size() ? orders_[confirmed_count_].arrival_time + 1 : result_->next_report_time;
   const auto get_report_time = [&](std::size_t index) {
     return index < reports.size() ? reports[index].timestamp : end_time;
   };
@@ -52,7 +73,6 @@ void PredictedExchange::write_reply(const SessionVenue& venue, ExchangeReply& re
   reply.next_report_time = get_report_time(released_count_);
   reply.forecast.end_time =
       get_report_time(copy_reports(std::max<Duration>(forecast_duration_, 0), reply.forecast.reports));
-  if (is_first_request_) reply.predicted_reports = venue.get_reports().subspan(released_count_);
 }
 
 }  // namespace lomond

@@ -8,15 +8,23 @@ namespace lomond {
 
 class PredictedExchange {
  public:
-  // Begins the exchange on `venue`. The request's prediction must end within the slice at which the venue stands.
-  PredictedExchange(SessionVenue& venue, const ExchangeRequest& request);
+  // The request's prediction must end within the slice at which the venue stands.
+  explicit PredictedExchange(const ExchangeRequest& request);
+
+  // Starts matching the request's orders and the predicted ones.
+  void begin_matching(SessionVenue& venue) const;
+  // Requires that `venue` has finished that exchange.
+  MatchedPrediction read_result(const SessionVenue& venue) const;
+  bool has_result() const { return result_.has_value(); }
+  // Throws Error if `result` does not fit the orders.
+  void set_result(MatchedPrediction result);
 
   bool covers_time(Timestamp time) const { return time < end_time_; }
   // Returns the orders that follow the predicted ones. Throws Error if the request contradicts the prediction.
   std::span<const TimedOrder> confirm_request(const ExchangeRequest& request);
-  // Releases the reports up to reply.watermark that depend only on confirmed orders. Requires that `venue` has finished
-  // the exchange.
-  void write_reply(const SessionVenue& venue, ExchangeReply& reply);
+  // Releases the reports up to reply.watermark that depend only on confirmed orders. These two require has_result.
+  void write_reply(ExchangeReply& reply);
+  std::span<const Report> get_released_reports() const { return std::span(result_->reports).first(released_count_); }
 
  private:
   std::vector<TimedOrder> orders_;
@@ -24,7 +32,7 @@ class PredictedExchange {
   Duration forecast_duration_;
   std::size_t confirmed_count_;
   std::size_t released_count_ = 0;
-  bool is_first_request_ = true;
+  std::optional<MatchedPrediction> result_;
 };
 
 }  // namespace lomond

@@ -201,7 +201,8 @@ std::span<const Report> VenueClient::select_forecast(const ExchangeReply& reply)
 
 // Saves new_reports and those that `reply` expects after them, and returns true, unless they are saved already.
 bool VenueClient::save_reports(std::span<const Report> new_reports, const ExchangeReply& reply) {
-  const std::span expected_reports = reply.predicted_reports.empty() ? select_forecast(reply) : reply.predicted_reports;
+  const std::span predicted_reports = reply.get_predicted_reports();
+  const std::span expected_reports = predicted_reports.empty() ? select_forecast(reply) : predicted_reports;
   std::uint64_t report_count = log_.get_position().report_count;
   if (speculation_.count_saved_reports(report_count, new_reports, expected_reports) ==
       new_reports.size() + expected_reports.size())

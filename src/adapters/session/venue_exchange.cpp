@@ -26,16 +26,16 @@ void VenueExchange::begin_exchange(const ExchangeRequest& request) {
   if (!venue_) throw Error("the first exchange of a session has no checkpoint");
   reply_.watermark = request.watermark;
   reply_.reports.clear();
-  reply_.predicted_reports = {};
+  reply_.prediction.reset();
   std::span orders = request.orders;
   message_count_ += orders.size();
   if (predicted_exchange_) {
     orders = predicted_exchange_->confirm_request(request);
     if (predicted_exchange_->covers_time(request.watermark)) return;
-    predicted_exchange_->write_reply(*venue_, reply_);
+    predicted_exchange_->write_reply(reply_);
     predicted_exchange_.reset();
   } else if (request.has_prediction()) {
-    predicted_exchange_.emplace(*venue_, request);
+    predicted_exchange_.emplace(request).begin_matching(*venue_);
     return;
   }
   venue_->set_forecast_duration(request.forecast_duration);
@@ -45,7 +45,9 @@ void VenueExchange::begin_exchange(const ExchangeRequest& request) {
 const ExchangeReply& VenueExchange::finish_exchange() {
   reply_.state.clear();
   if (predicted_exchange_) {
-    predicted_exchange_->write_reply(*venue_, reply_);
+    if (!predicted_exchange_->has_result())
+      predicted_exchange_->set_result(reply_.prediction.emplace(predicted_exchange_->read_result(*venue_)));
+    predicted_exchange_->write_reply(reply_);
     message_count_ += reply_.reports.size();
     return reply_;
   }

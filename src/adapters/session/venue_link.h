@@ -22,6 +22,14 @@ struct ExchangeRequest {
   bool has_prediction() const { return prediction_end_time > std::max<Timestamp>(watermark, 0); }
 };
 
+// The result of a request's own and predicted orders, up to the prediction's end.
+struct MatchedPrediction {
+  std::vector<Report> reports;
+  // For each of those orders, and then for the end: how many reports precede it, and so do not depend on it.
+  std::vector<std::uint64_t> preceding_counts;
+  Timestamp next_report_time = 0;
+};
+
 struct ExchangeReply {
   std::vector<Report> reports;  // All up to `watermark`.
   Timestamp watermark = 0;      // On the wall clock, also the arrival time of unstamped orders.
@@ -29,8 +37,13 @@ struct ExchangeReply {
   SliceIndex slice_index = 0;
   Bytes state;  // Present if a checkpoint is due: in each new slice, and after many orders and reports.
   ReportForecast forecast;
-  // For a request with a prediction: the reports that follow if it holds. A gateway does not send them.
-  std::span<const Report> predicted_reports;
+  std::optional<MatchedPrediction> prediction;  // For a request that has one. Its reports start with `reports`.
+
+  // Those that follow `reports` if the prediction holds.
+  std::span<const Report> get_predicted_reports() const {
+    if (!prediction) return {};
+    return std::span(prediction->reports).subspan(std::min(reports.size(), prediction->reports.size()));
+  }
 };
 
 class VenueLink {

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "base/codec.h"
 #include "protocol/ouch.h"
 #include "runtime/delivery/input.h"
 
@@ -19,8 +20,9 @@ constexpr char kForecastTag = 'F';    // A forecast report's OUCH message, in he
 constexpr char kNextReportTag = 'N';  // watermark, next_report_time, slice_index, digest, forecast end; ends a reply
 constexpr char kRefusalTag = 'X';     // The reason why the request is invalid; replaces the reply.
 
-constexpr char kPredictionTag = 'E';      // prediction_end_time
-constexpr char kPredictedOrderTag = 'O';  // A predicted order's OUCH message, in hexadecimal.
+constexpr char kPredictionTag = 'E';         // prediction_end_time
+constexpr char kPredictedOrderTag = 'O';     // A predicted order's OUCH message, in hexadecimal.
+constexpr char kMatchedPredictionTag = 'M';  // A part of an encoded MatchedPrediction, in hexadecimal.
 
 constexpr std::size_t kHexadecimalPartSize = 16 << 10;
 
@@ -77,10 +79,10 @@ void append_hexadecimal(Bytes& output, char tag, const auto& append_binary) {
   });
 }
 
-void append_state(Bytes& output, ByteSpan state) {
-  for (std::size_t offset = 0; offset < state.size(); offset += kHexadecimalPartSize) {
-    const ByteSpan part = state.subspan(offset, std::min(kHexadecimalPartSize, state.size() - offset));
-    append_hexadecimal(output, kStateTag, [&] { append_bytes(output, part); });
+void append_parts(Bytes& output, char tag, ByteSpan bytes) {
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kHexadecimalPartSize) {
+    const ByteSpan part = bytes.subspan(offset, std::min(kHexadecimalPartSize, bytes.size() - offset));
+    append_hexadecimal(output, tag, [&] { append_bytes(output, part); });
   }
 }
 
@@ -99,9 +101,9 @@ ByteSpan parse_hexadecimal(ByteSpan payload, std::span<std::uint8_t> buffer) {
   return buffer.first(size);
 }
 
-void parse_state(ByteSpan payload, Bytes& state) {
-  state.resize(state.size() + payload.size() / 2);
-  parse_hexadecimal(payload, std::span(state).last(payload.size() / 2));
+void parse_part(ByteSpan payload, Bytes& bytes) {
+  bytes.resize(bytes.size() + payload.size() / 2);
+  parse_hexadecimal(payload, std::span(bytes).last(payload.size() / 2));
 }
 
 using MessageBuffer = std::array<std::uint8_t, 80>;  // Holds any OUCH message.
@@ -144,13 +146,16 @@ std::uint64_t digest_reports(std::uint64_t digest, std::span<const Report> repor
 }
 
 std::uint64_t digest_reply(std::uint64_t order_digest, const ExchangeReply& reply) {
-  return digest_reports(mix_bits(digest_reports(order_digest, reply.reports)), reply.forecast.reports);
+  std::uint64_t digest = digest_reports(mix_bits(digest_reports(order_digest, reply.reports)), reply.forecast.reports);
+  if (!reply.prediction) return digest;
+  for (const std::uint64_t count : reply.prediction->preceding_counts) digest = mix_bits(digest ^ count);
+  return digest_reports(mix_bits(digest ^ reply.prediction->next_report_time), reply.prediction->reports);
 }
 
 void append_request(Bytes& output, const ExchangeRequest& request) {
   if (request.checkpoint != nullptr) {
     append_numbers(output, kRestoreTag, request.checkpoint->slice_index, request.checkpoint->watermark);
-    append_state(output, request.checkpoint->state);
+    append_parts(output, kStateTag, request.checkpoint->state);
   }
   Timestamp arrival_time = -1;
   const auto append_arrival_time = [&](const TimedOrder& order) {
@@ -181,7 +186,8 @@ void append_refusal(Bytes& output, std::string_view reason) {
 void append_reply_end(Bytes& output, const ExchangeReply& reply, std::uint64_t digest) {
   for (const Report& report : reply.forecast.reports)
     append_hexadecimal(output, kForecastTag, [&] { ouch::append_report(output, report); });
-  append_state(output, reply.state);
+  append_parts(output, kStateTag, reply.state);
+  if (reply.prediction) append_parts(output, kMatchedPredictionTag, encode_value(*reply.prediction));
   append_numbers(output, kNextReportTag, reply.watermark, reply.next_report_time, reply.slice_index, digest,
                  reply.forecast.end_time);
 }
@@ -195,7 +201,7 @@ bool RequestParser::parse_packet(const soupbintcp::Packet& packet) {
     checkpoint.emplace();
     parse_numbers(packet.payload, checkpoint->slice_index, checkpoint->watermark);
   } else if (has_tag(packet, kStateTag) && checkpoint) {
-    parse_state(packet.payload, checkpoint->state);
+    parse_part(packet.payload, checkpoint->state);
   } else if (has_tag(packet, kWatermarkTag)) {
     parse_numbers(packet.payload, watermark, forecast_duration);
     return true;
@@ -219,7 +225,7 @@ bool ReplyParser::parse_packet(const soupbintcp::Packet& packet) {
   if (packet.type == PacketType::kSequencedData) {
     reply.reports.push_back(ouch::parse_report(packet.payload));
   } else if (has_tag(packet, kStateTag)) {
-    parse_state(packet.payload, reply.state);
+    parse_part(packet.payload, reply.state);
   } else if (has_tag(packet, kForecastTag)) {
     MessageBuffer buffer;
     reply.forecast.reports.push_back(ouch::parse_report(parse_hexadecimal(packet.payload, buffer)));
@@ -229,7 +235,11 @@ bool ReplyParser::parse_packet(const soupbintcp::Packet& packet) {
   } else if (has_tag(packet, kNextReportTag)) {
     parse_numbers(packet.payload, reply.watermark, reply.next_report_time, reply.slice_index, digest,
                   reply.forecast.end_time);
+    if (!prediction_encoding.empty())
+      reply.prediction = decode_value<MatchedPrediction>(std::exchange(prediction_encoding, {}));
     return true;
+  } else if (has_tag(packet, kMatchedPredictionTag)) {
+    parse_part(packet.payload, prediction_encoding);
   }
   return false;
 }
@@ -242,6 +252,8 @@ void ReplyParser::clear_reply() {
   reply.reports.clear();
   reply.forecast.reports.clear();
   reply.state.clear();
+  reply.prediction.reset();
+  prediction_encoding.clear();
 }
 
 }  // namespace lomond

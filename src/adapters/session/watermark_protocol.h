@@ -51,6 +51,7 @@ struct ReplyParser {
   ExchangeReply reply;
   std::uint64_t digest = 0;
   std::optional<std::string> refusal;
+  Bytes prediction_encoding;
 
   bool parse_packet(const soupbintcp::Packet& packet);
   // Whether each end received exactly what the other sent.

@@ -13,6 +13,7 @@
 #include "adapters/isolation/python_templates.h"
 #include "adapters/isolation/shared_page.h"
 #include "adapters/isolation/strategy_process.h"
+#include "adapters/session/batching_venue.h"
 #include "adapters/session/local_venue.h"
 #include "adapters/session/remote_venue.h"
 #include "base/log.h"
@@ -153,7 +154,8 @@ class Worker {
       WallClockLoop loop(launch_.config, venue, slices_);
       run_session(setup, store_, slices_.select_recovery_source(), loop, get_page().monitor);
     } else {
-      OrderLoop loop(launch_.config, venue);
+      BatchingVenue batching_venue(venue);
+      OrderLoop loop(launch_.config, batching_venue);
       LocalVenue local_venue(launch_.config, slices_);
       loop.set_local_venue(local_venue);
       loop.set_prediction_reader(open_predictions());

@@ -3,8 +3,8 @@
 import shutil
 
 import pytest
-from harness import (NOISY_ENVIRONMENT, digest_exports, generate_tape, read_status, read_summary, read_verdicts,
-                     run_program, run_spec, write_spec)
+from harness import (NOISY_ENVIRONMENT, digest_exports, export_stream, generate_tape, read_status, read_summary,
+                     read_verdicts, run_program, run_spec, write_spec)
 from python_strategies import write_strategies
 
 PREDICTOR = "cluster.predictor = true\n"
@@ -75,7 +75,10 @@ def test_correct_prediction_removes_the_commits_of_steps(tmp_path, tape, plain_r
         commit_counts = [read_session_counter(directory, stream, "dependent_commits") for directory in (run, plain_run)]
         assert 10 * commit_counts[0] < commit_counts[1]
     step_count = read_session_counter(run, "live/quoter", "predicted_steps")
-    assert read_session_counter(run, "live/quoter", "venue_exchanges") > step_count > 100
+    assert step_count > 100
+    exchange_counts = [read_session_counter(directory, "live/quoter", "venue_exchanges")
+                       for directory in (run, plain_run)]
+    assert 0 < 10 * exchange_counts[0] < exchange_counts[1]
     run_program("verify", run)
 
 
@@ -160,11 +163,11 @@ def test_nondeterministic_strategy_still_gets_the_verdict_strategy(tmp_path, tap
         assert read_summary(run)["counters"]["failed_predictions"] == 2
 
 
-@pytest.mark.parametrize("bug, expected_status, has_predictor", [
-    ("wrong_fill_price", 1, False), ("fill_twice", 1, True), ("late_report", 1, True), ("drop_report", 3, False)])
-def test_planted_bug_is_found_at_the_same_event(tmp_path, tape, plain_run, bug, expected_status, has_predictor):
+@pytest.mark.parametrize("bug, has_predictor", [
+    ("wrong_fill_price", False), ("fill_twice", True), ("late_report", True)])
+def test_planted_bug_is_found_at_the_same_event(tmp_path, tape, plain_run, bug, has_predictor):
     def find_bug(name, *arguments):
-        run = run_spec(tmp_path, tape, *arguments, name=name, planted_bug=bug, expected_status=expected_status)
+        run = run_spec(tmp_path, tape, *arguments, name=name, planted_bug=bug, expected_status=1)
         comparison = read_summary(run)["strategies"][0]["sim_vs_live"]
         event_index = (comparison["first_divergence"] or {}).get("event_index")
         return comparison["verdict"], event_index, comparison.get("halts")
@@ -172,6 +175,20 @@ def test_planted_bug_is_found_at_the_same_event(tmp_path, tape, plain_run, bug, 
     expected = find_bug("plain", SPEC)
     assert expected[0] in ("venue", "adapter", "incomplete")
     assert find_bug("predicted", *make_arguments(has_predictor, plain_run)) == expected
+
+
+def test_report_that_the_gateway_drops_halts_the_session_before_any_wrong_input(tmp_path, tape, plain_run):
+    """The defect is in the gateway's sixth reply, which a prediction makes later."""
+    expected_inputs = export_stream(plain_run, "live", "inputs", "quoter", "jsonl").splitlines()
+    for name, arguments in (("plain", []), ("predicted", ["--predict-from", plain_run])):
+        run = run_spec(tmp_path, tape, SPEC, *arguments, name=name, planted_bug="drop_report", expected_status=3)
+        comparison = read_summary(run)["strategies"][0]["sim_vs_live"]
+        halt = comparison["halts"]["right"]
+        assert (comparison["verdict"], halt["cause"]) == ("incomplete", "adapter")
+        assert "disagree on the orders or reports" in halt["reason"]
+        inputs = export_stream(run, "live", "inputs", "quoter", "jsonl").splitlines()
+        assert 0 < halt["event_index"] <= len(inputs) < len(expected_inputs)
+        assert inputs[:halt["event_index"]] == expected_inputs[:halt["event_index"]]
 
 
 LISTING_BUYER = """

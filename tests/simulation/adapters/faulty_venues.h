@@ -93,6 +93,26 @@ class ChangedVenue final : public VenueLink {
   ExchangeReply reply_;
 };
 
+// Records the number of orders in each request, and adds timestamp_error to the reports.
+class RecordingVenue final : public VenueLink {
+ public:
+  RecordingVenue(const SessionConfig& config, SliceSource& slices) : venue_(config, slices) {}
+
+  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
+    order_counts.push_back(request.orders.size());
+    reply_ = *venue_.exchange_orders(request);
+    for (Report& report : reply_.reports) report.timestamp += timestamp_error;
+    return &reply_;
+  }
+
+  std::vector<std::size_t> order_counts;
+  Duration timestamp_error = 0;
+
+ private:
+  LocalVenue venue_;
+  ExchangeReply reply_;
+};
+
 // Crashes after the prediction of the first orders has committed, when their reports could have been delivered.
 class CrashingVenue final : public VenueLink {
  public:

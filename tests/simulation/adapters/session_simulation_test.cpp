@@ -3,9 +3,11 @@
 
 #include "adapters/drivers/order_loop.h"
 #include "adapters/drivers/replay_driver.h"
+#include "adapters/session/batching_venue.h"
 #include "feed/sequencer/sequencer.h"
 #include "feed/storage/journal_slice_source.h"
 #include "io/process.h"
+#include "runtime/stream/halt_error.h"
 #include "tape/generator/tape_generator.h"
 #include "tests/simulation/adapters/altered_predictions.h"
 #include "tests/simulation/adapters/chaotic_strategy.h"
@@ -118,7 +120,8 @@ class Simulation {
     const std::size_t max_count =
         crash_probability > 0 && random_.draw_boolean(0.5) ? 1 + random_.draw_below(20) : 4096;
     return retry_after_crashes(crash_probability, [&](SliceSource& slices) {
-      UnreliableVenue gateway(config_, slices, random_);
+      UnreliableVenue unreliable_gateway(config_, slices, random_);
+      BatchingVenue gateway(unreliable_gateway);
       LocalVenue local_venue(config_, slices);
       RandomCrashVenue venue(is_live ? static_cast<VenueLink&>(gateway) : local_venue, random_, crash_probability / 5);
       OrderLoop loop(config_, venue);
@@ -400,7 +403,7 @@ TEST(SessionSimulation, VenueReleasesAPredictedReportOnlyForTheEqualOrder) {
     return venue.exchange_orders({nullptr, {&orders[index], 1}, kOpeningTime, kSecond});
   };
 
-  EXPECT_EQ(predict_orders()->predicted_reports.size(), orders.size());
+  EXPECT_EQ(predict_orders()->get_predicted_reports().size(), orders.size());
   for (std::size_t index = 0; index < orders.size(); ++index) {
     const ExchangeReply& reply = *send_order(index);
     ASSERT_EQ(reply.reports.size(), 1U);
@@ -411,6 +414,34 @@ TEST(SessionSimulation, VenueReleasesAPredictedReportOnlyForTheEqualOrder) {
   EXPECT_THROW(send_order(1), Error);
   predict_orders();
   EXPECT_THROW(venue.exchange_orders({.watermark = kOpeningTime + 1}), Error);
+}
+
+TEST(SessionSimulation, PredictedStepsShareOneExchangeWhoseReplyMustRepeatTheirReports) {
+  Simulation simulation(1);
+  const SessionConfig config{{.symbols = {.is_all = true}}};
+  for (const bool is_contradicted : {false, true}) {
+    JournalSliceSource slices(simulation.get_reference_store(), ReadMode::kCommitted, config.strategy.symbols, true);
+    RecordingVenue gateway(config, slices);
+    BatchingVenue venue(gateway);
+    const VenueCheckpoint start;
+    const std::array<TimedOrder, 2> orders{{{kOpeningTime, {.token = 1}}, {kOpeningTime, {.token = 2}}}};
+    venue.exchange_orders({&start, {}, 0, 0, orders, kOpeningTime + kSecond});
+    for (const TimedOrder& order : orders) {
+      const ExchangeReply& reply = *venue.exchange_orders({nullptr, {&order, 1}, kOpeningTime});
+      ASSERT_EQ(reply.reports.size(), 1U);
+      EXPECT_EQ(reply.reports[0].token, order.message.token);
+    }
+    EXPECT_EQ(gateway.order_counts, std::vector<std::size_t>{0});
+
+    gateway.timestamp_error = is_contradicted ? 1 : 0;
+    const ExchangeRequest request{.watermark = kOpeningTime + kSecond};
+    if (is_contradicted) {
+      EXPECT_THROW(venue.exchange_orders(request), HaltError);
+    } else {
+      EXPECT_TRUE(venue.exchange_orders(request)->reports.empty());
+    }
+    EXPECT_EQ(gateway.order_counts, (std::vector<std::size_t>{0, orders.size()}));
+  }
 }
 
 TEST(SessionSimulation, CorrectlyPredictedStepsNeedNoCommit) {
