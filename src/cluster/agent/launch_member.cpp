@@ -23,6 +23,7 @@ LaunchMember::LaunchMember(EventLoop& loop, LaunchPlan& plan, MachineIndex machi
                         [this] {
                           update_dependencies();
                           disconnect_isolated_clients();
+                          pace_meter_.update_table(runner_->get_node_table().pacing, peer_.get_ahead_position(), core_count_, get_platform().read_usage().busy, get_monotonic_time());
                         }),
       placement_retry_timer_(loop, [this] { save_placement(peer_.get_configuration()); }) {
   peer_timer_.schedule_once(0);
@@ -202,8 +203,13 @@ void LaunchMember::handle_event(const MachineEvent& event) {
   }
   const auto* report = std::get_if<NodeReport>(&event);
   if (report != nullptr && !plan_.setup.is_local) {
-    session_load_meter_.add_status(peer_.get_configuration().get_spec(plan_.setup, report->node_index), report->status,
-                                   get_monotonic_time());
+    const Configuration& configuration = peer_.get_configuration();
+    const NodeSpec& spec = configuration.get_spec(plan_.setup, report->node_index);
+    session_load_meter_.add_status(spec, report->status, get_monotonic_time());
+    if (spec.role == Role::kHost && has_dependent_steps(spec.path)) {
+      pace_meter_.add_status(report->node_index, configuration.list_session_modes(plan_.setup, report->node_index),
+                             report->status, get_monotonic_time());
+    }
   }
   const Timestamp tape_time = report != nullptr ? 0 : std::max(ledger_.get_live_tape_time(), peer_.get_tape_time());
   const bool has_changed = ledger_.handle_event(event, tape_time);
@@ -227,6 +233,15 @@ MachineHealth LaunchMember::get_health() {
       membership_change_->previous_change_count >= peer_.get_configuration().membership_change_count)
     health.membership_change = membership_change_;
   session_load_meter_.complete_health(health, get_monotonic_time());
+  health.slowest_position = pace_meter_.find_slowest_position(get_monotonic_time());
+  for (const NodeProgress* node : ledger_.list_nodes()) {
+    const NodeSpec& spec = peer_.get_configuration().get_spec(plan_.setup, node->health.index);
+    if (spec.role != Role::kHost || has_dependent_steps(spec.path) || node->health.is_done) continue;
+    for (const ReportedPosition position : node->session_positions) {
+      if (position)
+        health.slowest_replay_position = std::min(*position, health.slowest_replay_position.value_or(*position));
+    }
+  }
   const std::filesystem::space_info space = storage_->read_space();
   health.disk_size = space.capacity;
   health.free_disk_size = space.available;

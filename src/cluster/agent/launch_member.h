@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/agent/node_ledger.h"
+#include "cluster/agent/pace_meter.h"
 #include "cluster/agent/platform.h"
 #include "cluster/agent/session_load_meter.h"
 #include "cluster/controller/control_peer.h"
@@ -76,6 +77,7 @@ class LaunchMember final : PeerEnvironment {
   Timer placement_retry_timer_;
   std::unique_ptr<MachineMonitor> monitor_;  // Absent in a local run.
   SessionLoadMeter session_load_meter_{plan_.cluster.record.spec};
+  PaceMeter pace_meter_;
   std::optional<MembershipChange> membership_change_;
   std::vector<BrokenLink> broken_links_;
   std::vector<NodeIndex> awaited_nodes_;

@@ -11,9 +11,9 @@ namespace {
 constexpr double kMinStepCount = 100;
 constexpr double kMinSliceCount = 0.1;
 
-double sum_counters(const SessionMeasurement& measurement, std::string_view prefix) {
+double sum_counters(const std::vector<CounterValue>& counters, std::string_view prefix) {
   double sum = 0;
-  for (const auto& [name, value] : measurement.counters) {
+  for (const auto& [name, value] : counters) {
     if (name.starts_with(prefix)) sum += static_cast<double>(value);
   }
   return sum;
@@ -22,38 +22,43 @@ double sum_counters(const SessionMeasurement& measurement, std::string_view pref
 }  // namespace
 
 void SessionLoadMeter::SessionSums::scale_sums(double factor) {
-  for (double* sum :
-       {&load.step_count, &load.cpu_time, &load.active_time, &load.total_time, &slice_count, &step_wait_time})
-    *sum *= factor;
+  for (const auto member : kSessionLoadMembers) load.*member *= factor;
+  slice_count *= factor;
+  quorum_time *= factor;
 }
 
 void SessionLoadMeter::add_status(const NodeSpec& host, const NodeStatus& status, Timestamp now) {
   if (!has_dependent_steps(host.path) || status.sessions.empty()) return;
   std::map<std::string_view, const SessionMeasurement*> increments;
   for (const SessionMeasurement& measurement : status.sessions) increments[measurement.stream] = &measurement;
+  const double book_time = sum_counters(status.counters, "book_cpu_ns") / kSecond;
   for (std::size_t index = 0; index < std::min(host.sessions.size(), status.session_positions.size()); ++index) {
     const SessionAssignment session = host.sessions[index];
     const auto increment = increments.find(get_stream(spec_, session));
     const ReportedPosition position = status.session_positions[index];
     if (increment == increments.end() || !position || std::isinf(*position)) continue;
     const auto get_seconds = [&](Activity activity) {
-      return sum_counters(*increment->second, kActivityCounters[static_cast<std::size_t>(activity)]) / kSecond;
+      return sum_counters(increment->second->counters, kActivityCounters[static_cast<std::size_t>(activity)]) / kSecond;
     };
     const auto [entry, is_new] = sessions_.try_emplace(session);
     SessionSums& sums = entry->second;
     if (is_new || get_seconds(Activity::kRecovery) > 0 ||
         std::ranges::count(status.handovers, session, &HandoverStatus::session) > 0) {
-      sums = {.load = {session}, .position = *position, .start_time = now, .update_time = now};
+      sums = {
+          .load = {session}, .position = *position, .host_book_time = book_time, .start_time = now, .update_time = now};
       continue;
     }
     sums.scale_sums(std::exp(static_cast<double>(std::exchange(sums.update_time, now) - now) / kSessionLoadPeriod));
-    const double step_wait_time = get_seconds(Activity::kCommit) + get_seconds(Activity::kGateway);
-    const double active_time = step_wait_time + get_seconds(Activity::kCompute);
+    const double active_time =
+        get_seconds(Activity::kCommit) + get_seconds(Activity::kGateway) + get_seconds(Activity::kCompute);
+    const double step_count = sum_counters(increment->second->counters, "dependent_commits");
     sums.slice_count += std::max(0.0, *position - std::exchange(sums.position, *position));
-    sums.step_wait_time += step_wait_time;
+    sums.quorum_time +=
+        step_count * static_cast<double>(increment->second->hop_latencies.get_mean(CommitHop::kQuorum)) / kSecond;
+    sums.load.book_time += std::max(0.0, book_time - std::exchange(sums.host_book_time, book_time));
     sums.load.remaining_share = 1 - status.progress;
-    sums.load.step_count += sum_counters(*increment->second, "dependent_commits");
-    sums.load.cpu_time += sum_counters(*increment->second, "cpu_ms.") * kMillisecond / kSecond;
+    sums.load.step_count += step_count;
+    sums.load.cpu_time += sum_counters(increment->second->counters, "cpu_ms.") * kMillisecond / kSecond;
     sums.load.active_time += active_time;
     sums.load.total_time += active_time + get_seconds(Activity::kFeed);
   }
@@ -62,16 +67,15 @@ void SessionLoadMeter::add_status(const NodeSpec& host, const NodeStatus& status
 void SessionLoadMeter::complete_health(MachineHealth& health, Timestamp now) {
   std::erase_if(sessions_, [&](const auto& entry) { return now - entry.second.update_time > kSessionLoadPeriod; });
   double step_count = 0;
-  double step_wait_time = 0;
+  double quorum_time = 0;
   for (auto [session, sums] : sessions_) {
     step_count += sums.load.step_count;
-    step_wait_time += sums.step_wait_time;
+    quorum_time += sums.quorum_time;
     if (now - sums.start_time < kSessionLoadPeriod || sums.slice_count < kMinSliceCount) continue;
     sums.scale_sums(sums.load.remaining_share / sums.slice_count);
     health.session_loads.push_back(sums.load);
   }
-  if (step_count >= kMinStepCount) step_latency_ = step_wait_time / step_count;
-  health.step_latency = step_latency_;
+  if (step_count >= kMinStepCount) health.quorum_latency = quorum_time / step_count;
 }
 
 }  // namespace lomond

@@ -12,7 +12,7 @@ class SessionLoadMeter {
   explicit SessionLoadMeter(const RunSpec& spec) : spec_(spec) {}
 
   void add_status(const NodeSpec& host, const NodeStatus& status, Timestamp now);
-  // Sets session_loads and step_latency.
+  // Sets session_loads and quorum_latency.
   void complete_health(MachineHealth& health, Timestamp now);
 
  private:
@@ -20,8 +20,9 @@ class SessionLoadMeter {
   struct SessionSums {
     SessionLoad load;
     double slice_count = 0;
-    double step_wait_time = 0;
+    double quorum_time = 0;
     double position = 0;
+    double host_book_time = 0;  // The total at update_time.
     Timestamp start_time = 0;
     Timestamp update_time = 0;
 
@@ -30,7 +31,6 @@ class SessionLoadMeter {
 
   const RunSpec& spec_;
   std::map<SessionAssignment, SessionSums> sessions_;
-  double step_latency_ = 0;
 };
 
 }  // namespace lomond

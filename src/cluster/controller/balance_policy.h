@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cluster/controller/configuration_draft.h"
+#include "cluster/controller/load_history.h"
 
 namespace lomond {
 
@@ -11,7 +12,9 @@ class BalancePolicy {
   void balance_sessions(ConfigurationDraft& draft);
 
  private:
+  Timestamp start_time_ = kNever;
   Timestamp next_time_ = 0;
+  LoadHistory history_;
   std::map<SessionAssignment, Timestamp> next_move_times_;
   // After a move, the measurements of both machines describe their former sessions for a while.
   std::map<MachineIndex, Timestamp> settle_times_;

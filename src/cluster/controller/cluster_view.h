@@ -23,7 +23,9 @@ struct MachineView {
 struct ClusterView {
   Timestamp now = 0;
   std::vector<MachineView> machines;
-  Timestamp tape_time = 0;  // The latest that a machine or an earlier controller has reported.
+  Timestamp tape_time = 0;      // The latest that a machine or an earlier controller has reported.
+  double slowest_position = 0;  // Of the machines that answer, or 0 if none has one.
+  double ahead_position = 0;    // See PacePolicy.
 
   Duration get_silence(MachineIndex machine) const { return now - machines[machine].report_time; }
   bool is_responsive(MachineIndex machine) const {

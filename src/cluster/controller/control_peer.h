@@ -45,6 +45,10 @@ class ControlPeer {
   // Since a heartbeat last showed that get_configuration is the latest.
   Duration get_configuration_age() const { return now_ - confirmation_time_; }
   Timestamp get_tape_time() const { return tape_time_; }
+  // See PacePolicy. It is 0 without a controller.
+  double get_ahead_position() const {
+    return get_controller_silence() < setup_.timeouts.get_suspicion_timeout() ? ahead_position_ : 0;
+  }
   bool is_controller() const { return leadership_.has_value(); }
 
  private:
@@ -106,6 +110,7 @@ class ControlPeer {
   Timestamp next_candidacy_time_ = 0;
   std::uint32_t max_term_number_ = 0;
   Timestamp tape_time_ = 0;
+  double ahead_position_ = 0;
   std::uint64_t report_count_ = 0;
   std::map<MachineIncarnation, std::uint64_t> report_sequences_;  // The highest that it has received.
   std::optional<Candidacy> candidacy_;

@@ -54,11 +54,13 @@ struct ControlSettings {
   Duration min_round_trip_excess = 3 * kMillisecond;
   // One machine can be excluded as slow, and one more for this many.
   std::size_t machines_per_slow_machine = 16;
+  // Of the slowest session's position. A replay that is further behind leaves a slow machine.
+  double min_replay_progress = 0.7;
   // A machine is relieved only if its remaining time is this near to the longest.
-  double min_critical_share = 0.7;
+  double min_critical_share = 0.75;
   // A session that waits longer for the feed is not what the run waits for.
   double min_active_share = 0.7;
-  // Of the time that the machine needs for the whole tape, because a follower's work grows as the remainder shrinks.
+  // Of the time that the machine needs for the whole tape. It covers the errors of the prediction.
   double min_gain = 0.04;
   // Of the source's time. A slower follower would need longer than the day so far to catch up.
   double max_follower_share = 0.55;
@@ -66,6 +68,9 @@ struct ControlSettings {
   std::size_t machines_per_move = 4;
   // A session stays this long after the start of a move, so that its load is measured on its new machine.
   Duration move_interval = 2 * kSessionLoadPeriod;
+  // In shares of the run so far: the period over which loads are averaged, and a longer move_interval.
+  double history_share = 0.2;
+  double move_interval_share = 0.5;
   // A wider outage is more likely to end than to be worth the restarts, so it must last for the failure timeout.
   std::size_t max_immediate_exclusion_count = 2;
   // Each new host builds its own books, so a wider spread costs more than it gains.

@@ -73,8 +73,14 @@ struct SessionLoad {
   double cpu_time = 0;
   double active_time = 0;  // Its computation, and its waits for commits and for the gateway.
   double total_time = 0;   // Also its waits for the feed.
+  double book_time = 0;    // The CPU time of its host's books.
   double remaining_share = 1;
 };
+
+// Those that are proportional to the slices.
+inline constexpr std::array kSessionLoadMembers{&SessionLoad::step_count, &SessionLoad::cpu_time,
+                                                &SessionLoad::active_time, &SessionLoad::total_time,
+                                                &SessionLoad::book_time};
 
 // From the launcher, after an edit of its cluster file.
 struct MembershipChange {
@@ -96,9 +102,11 @@ struct MachineHealth {
   std::optional<MembershipChange> membership_change;
   std::uint32_t core_count = 1;
   std::vector<SessionLoad> session_loads;
-  double step_latency = 0;  // In seconds: the mean wait of its sessions' steps, as last measured; 0 if it is unknown.
-  AssignmentNumber saved_placement_version = 0;  // Of the last placement that it has flushed.
-  std::uint64_t disk_size = 0;                   // Of the file system of its run directory; 0 if it is unknown.
+  double quorum_latency = 0;  // In seconds: the recent mean of that hop of its commits; 0 if there were too few.
+  std::optional<double> slowest_position;         // In slices, of its `live` and `sim` sessions that advance.
+  std::optional<double> slowest_replay_position;  // Of its unfinished replays and checks.
+  AssignmentNumber saved_placement_version = 0;   // Of the last placement that it has flushed.
+  std::uint64_t disk_size = 0;                    // Of the file system of its run directory; 0 if it is unknown.
   std::uint64_t free_disk_size = 0;
 };
 

@@ -121,9 +121,11 @@ void MachinePolicy::exclude_slow_machines(ConfigurationDraft& draft) {
       if (draft.machines[machine].exclusion == Exclusion::kSlow) admit_when_due(draft, machine);
       continue;
     }
+    // Most such periods end sooner than a move would.
+    const bool is_ahead = draft.view.ahead_position > 0 && view.health.slowest_position >= draft.view.ahead_position;
     const std::size_t slow_count = std::ranges::count(draft.machines, Exclusion::kSlow, &MachineEntry::exclusion);
     if (slow_machines_.observe_condition(machine, draft.view.now) < draft.setup.settings.min_slow_duration ||
-        slow_count > draft.machines.size() / draft.setup.settings.machines_per_slow_machine)
+        is_ahead || slow_count > draft.machines.size() / draft.setup.settings.machines_per_slow_machine)
       continue;
     draft.exclude_machine(
         machine, Exclusion::kSlow,

@@ -111,6 +111,16 @@ bool awaits_handover(const ConfigurationDraft& draft, NodeIndex index) {
                              [&](NodeIndex other) { return can_hand_over(draft, other); });
 }
 
+// A replay that moves starts again, so it stays on a slow machine while it keeps up with the run. So does its feed.
+bool serves_timely_replays(const ConfigurationDraft& draft, NodeIndex index) {
+  const NodeSpec& spec = draft.get_spec(index);
+  const bool is_replay = spec.role == Role::kHost && spec.path == SessionPath::kReplay;
+  if (is_replay && draft.get_health(index).is_nearly_done) return true;
+  return (is_replay || spec.role == Role::kPublisher) && draft.view.slowest_position > 0 &&
+         draft.view.machines[draft.nodes[index].machine].health.slowest_replay_position >=
+             draft.setup.settings.min_replay_progress * draft.view.slowest_position;
+}
+
 // Returns whether the sequencer's machine lacks the tape, and another one has it or has not said.
 bool may_find_tape_elsewhere(const ConfigurationDraft& draft, const NodeAssignment& sequencer) {
   if (draft.view.machines[sequencer.machine].health.has_tape) return false;
@@ -195,9 +205,7 @@ void evacuate_machines(ConfigurationDraft& draft) {
     if (draft.nodes[index].machine == kNoMachine || draft.is_replica(index) || get_exclusion(index) < Exclusion::kSlow)
       continue;
     if (get_exclusion(index) <= Exclusion::kLeaving && awaits_handover(draft, index)) continue;
-    const bool is_late_replay =
-        draft.get_spec(index).path == SessionPath::kReplay && draft.get_health(index).is_nearly_done;
-    const bool stays_if_slow = draft.nodes[index].has_left_slow_machine || is_late_replay;
+    const bool stays_if_slow = draft.nodes[index].has_left_slow_machine || serves_timely_replays(draft, index);
     if (get_exclusion(index) >= (stays_if_slow ? Exclusion::kLeaving : Exclusion::kSlow)) indices.push_back(index);
   }
   // Nodes that follow a live host come last. The others keep their order, so engines and live hosts get the spares.

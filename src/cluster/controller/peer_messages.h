@@ -39,6 +39,7 @@ struct ControlHeartbeat {
   Timestamp tape_time = 0;
   AssignmentNumber version = 0;                 // Of the controller's last commit.
   std::optional<ConfigurationPatch> committed;  // In this term. Absent if the machine is expected to have it.
+  double ahead_position = 0;                    // See PacePolicy.
 };
 
 // The voter will accept nothing below `promised`. It is a refusal if that exceeds the requested term.

@@ -5,6 +5,7 @@
 #include "feed/storage/chunk_source.h"
 #include "io/injected_faults.h"
 #include "io/process.h"
+#include "io/scheduler/bulk_pacer.h"
 #include "io/scheduler/task_table.h"
 #include "journal/journal_address.h"
 #include "journal/writer_epoch.h"
@@ -27,6 +28,7 @@ struct NodeTable {
   std::array<std::atomic<bool>, kMaxNodeCount> is_colocated;  // With this machine; see LaunchSetup::are_colocated.
   // Nodes write only these.
   TaskTable tasks;
+  PacingTable pacing;
   std::array<std::atomic<bool>, kMaxNodeCount> owns_relay;
 
   void set_publishers(const std::vector<NodeSpec>& topology);

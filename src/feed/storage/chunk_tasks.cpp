@@ -1,6 +1,8 @@
 #include "feed/storage/chunk_tasks.h"
 
+#include "base/clock.h"
 #include "base/parallel.h"
+#include "io/scheduler/bulk_pacer.h"
 
 namespace lomond {
 
@@ -14,8 +16,13 @@ void run_chunk_tasks(const ChunkViews& chunks, const PartitionSet& required_part
     byte_count += chunks[partition].size();
   }
   std::ranges::sort(partitions, std::greater(), [&](PartitionId partition) { return chunks[partition].size(); });
+  BulkPacer* const pacer = BulkPacer::find_active();
   run_in_parallel(partitions.size(), std::min(thread_count, 1 + byte_count / kMinBytesPerThread),
-                  [&](std::size_t index) { task(partitions[index]); });
+                  [&](std::size_t index) {
+                    const Duration start_cpu_time = pacer == nullptr ? 0 : get_thread_cpu_time();
+                    task(partitions[index]);
+                    if (pacer != nullptr) pacer->finish_task(get_thread_cpu_time() - start_cpu_time);
+                  });
 }
 
 }  // namespace lomond

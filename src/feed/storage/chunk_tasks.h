@@ -20,7 +20,8 @@ PartitionSet get_partitions(const auto& infos) {
 }
 
 // Calls `task` for each partition whose chunk is not empty or that is in required_partitions. Starts the largest chunks
-// first, so that they do not finish last, and starts no threads for small slices.
+// first, so that they do not finish last, and starts no threads for small slices. It obeys the calling thread's
+// BulkPacer.
 void run_chunk_tasks(const ChunkViews& chunks, const PartitionSet& required_partitions, std::size_t thread_count,
                      const std::function<void(PartitionId)>& task);
 

@@ -114,7 +114,7 @@ void GroupClient::send_round() {
     if (options_.standby_index) environment.flush_output(index);
   };
   send_now(indices[0]);
-  if (environment.is_local(indices[1]) && standby_selector_.can_answer_first(waits, standby_index_))
+  if (is_hedging_ && environment.is_local(indices[1]) && standby_selector_.can_answer_first(waits, standby_index_))
     send_now(standby_index_);
   send_now(indices[1]);
   if (!options_.standby_index || !defer_batch(get_waits(now), now)) send_appends(standby_index_, now);

@@ -81,6 +81,9 @@ class GroupClient {
   // As send_round, for a round in several parts. Replicas flush it after a call with another `part` than kPartial.
   void send_round_part(RoundPart part);
 
+  // Without hedging, a round goes to one peer of a local replica, which saves half of its packets.
+  void set_hedging(bool is_hedging) { is_hedging_ = is_hedging; }
+
   bool is_available(int replica_index) const { return views_[replica_index].has_value(); }
   Timestamp get_last_records_time(int replica_index) const { return last_records_times_[replica_index]; }
   bool has_shared_disk() const { return options_.has_shared_disk; }
@@ -154,6 +157,7 @@ class GroupClient {
   std::array<ReplicaQueues, kReplicaCount> queues_;
   StandbySelector standby_selector_;
   int standby_index_ = 0;
+  bool is_hedging_ = true;
   Request round_ = RoundRequest{};
   RoundPart part_ = RoundPart::kWhole;  // Of the messages that send_round sends.
   Timestamp round_time_ = kNever;       // When send_round has work without any further event.

@@ -161,6 +161,8 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
     }
   }
   round_count_ += part == RoundPart::kPartial ? 0 : 1;
+  group.client.set_hedging(!std::ranges::all_of(
+      round_, [this](const RoundPolicy::Writer* writer) { return environment_.is_ahead(writer->progress); }));
   group.client.send_round_part(part);
   if (part == RoundPart::kLast) group.policy->select_critical_writers();
 }

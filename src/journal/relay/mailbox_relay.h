@@ -19,6 +19,8 @@ class RelayEnvironment {
   // The mailbox has its reply. `slack` is minus its writer's urgency, or else how far that is ahead of the slowest one,
   // in units of progress.
   virtual void wake_writer(MailboxIndex index, double slack) = 0;
+  // Whether the run does not wait for a writer with this progress.
+  virtual bool is_ahead(double progress) const = 0;
 };
 
 class MailboxRelay {

@@ -3,6 +3,7 @@
 #include "base/counters.h"
 #include "feed/storage/book_restore.h"
 #include "feed/storage/chunk_tasks.h"
+#include "io/scheduler/bulk_pacer.h"
 #include "roles/node/node_context.h"
 
 namespace lomond {
@@ -94,6 +95,7 @@ CopiedSlice CopyBuilder::build_slice(Group& group, SliceIndex first_slice) {
 
   const ChunkSelection selection = group.books.get_selection();
   const ChunkArray chunks = group.source->read_chunks(selection).chunks;
+  const BulkPacer pacer(slice.index, false);
   run_chunk_tasks(chunks, selection.get_partitions(), get_bulk_thread_count(), [&](PartitionId partition) {
     if (slice.index < first_slice) return group.books.apply_chunk(partition, chunks[partition]);
     group.books.normalize_chunk(partition, chunks[partition], slice.images[partition]);

@@ -47,6 +47,11 @@ bool HostWindow::is_full() {
   return is_full_;
 }
 
+bool HostWindow::is_prefetch(SliceIndex index) {
+  const std::scoped_lock lock(mutex_);
+  return index > std::max(demand_.slices.low + kMinWindowSlices, demand_.slices.end);
+}
+
 void HostWindow::set_demand(const PoolDemand& demand) {
   const std::scoped_lock lock(mutex_);
   const auto unfinished = find_retained_slice(demand.slices.low);

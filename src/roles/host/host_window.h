@@ -32,6 +32,8 @@ class HostWindow {
   // Returns whether the next slice waits for the workers.
   bool is_full();
 
+  // Returns whether the workers have enough slices before this one to need it only later.
+  bool is_prefetch(SliceIndex index);
   // A demand with low = kNoSlice closes the window for good.
   void set_demand(const PoolDemand& demand);
   // Returns the journal slices that the engines must keep for this window. It cannot be left to the thread that builds

@@ -4,7 +4,9 @@
 #include <sys/stat.h>
 
 #include "base/parallel.h"
+#include "io/scheduler/bulk_pacer.h"
 #include "journal/relay/commit_relay.h"
+#include "journal/relay/round_policy.h"
 #include "journal/stream_state.h"
 #include "roles/host/host_intervals.h"
 
@@ -35,7 +37,10 @@ RelayConfig make_relay_config(const NodeContext& context) {
   return {.journal = context.get_directory().get_journal_address(),
           .standby_index = static_cast<int>(rank_in_group % journal::kReplicaCount),
           .tail_size = std::clamp(kTotalTailSize / (2 * strategy_count), kMinTailSize, kMaxTailSize),
-          .host_id = context.get_launch().node_index};
+          .host_id = context.get_launch().node_index,
+          .is_ahead = [slices_per_progress = shape.window_slices / journal::kProgressPerWindow](double progress) {
+            return get_pacing_table().is_ahead(progress * slices_per_progress);
+          }};
 }
 
 }  // namespace

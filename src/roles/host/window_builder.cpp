@@ -1,7 +1,10 @@
 #include "roles/host/window_builder.h"
 
+#include "base/clock.h"
+#include "base/counters.h"
 #include "base/planted_bug.h"
 #include "book/selection_union.h"
+#include "io/scheduler/bulk_pacer.h"
 #include "roles/host/host_intervals.h"
 #include "roles/host/slice_sharing.h"
 #include "runtime/delivery/rank_merger.h"
@@ -81,7 +84,10 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
         books.reset();
       } else {
         if (!books) open_books(books.emplace(), store, shard_index, has_ticks_ ? first_slice : index);
+        const BulkPacer pacer(index, window_.is_prefetch(index));
+        const Duration start_cpu_time = get_thread_cpu_time();
         part = books->builder->build_slice(allocate_image);
+        book_cpu_time_ += get_thread_cpu_time() - start_cpu_time;
         if (part && !has_ticks_ && window_.get_sessions().size() >= kMinRankingSessionCount) rank_events(part->view);
       }
       if (!part) return window_.wait_for_space(kNoSlice - 1);
@@ -140,6 +146,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   const RunSpec& spec_ = config_.context.get_spec();
   const bool has_ticks_ = config_.context.get_clock_policy().uses_ticks(config_.context.get_node().path);
   const std::size_t shard_count_ = has_ticks_ ? choose_tick_shard_count(spec_.cluster) : 1;
+  Counter& book_cpu_time_ = get_counter("book_cpu_ns");  // Without the threads that this one starts.
   SliceAssembler assembler_{config_.ring, shard_count_};
   std::optional<SliceImporter> importer_;
   std::optional<EventLoop> export_loop_;

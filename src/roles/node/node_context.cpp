@@ -60,6 +60,7 @@ NodeContext::NodeContext(NodeLaunch launch)
       on_fault_([](FaultAction) {}),
       on_termination_([this] { exit_process(); }) {
   set_log_name(get_node().name);
+  attach_pacing_table(node_table_.get_data<NodeTable>()->pacing);
   add_shared_inputs_of_run(launch_.directory);
   prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(get_node().role)).c_str());
   heartbeat_timer_.schedule_periodic(std::min(kNodeHeartbeatInterval, get_spec().cluster.failure_timeout / 4));

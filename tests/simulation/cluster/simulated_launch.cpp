@@ -84,7 +84,7 @@ void SimulatedMachine::add_session_loads(MachineHealth& health) const {
     load.active_time = load.step_count * step_latency + (total_step_count - load.step_count) * kStepWork;
     load.total_time = load.active_time;
   }
-  health.step_latency = total_step_count > 0 ? step_latency : 0;
+  health.quorum_latency = total_step_count > 0 ? step_latency : 0;
 }
 
 void SimulatedMachine::send_message(MachineIndex machine, const PeerMessage& message) {

@@ -2,6 +2,8 @@
 // one would wake, so a lost wake-up stalls a session.
 #pragma once
 
+#include <cmath>
+
 #include "journal/relay/mailbox_relay.h"
 #include "tests/simulation/journal/checked_clients.h"
 
@@ -98,6 +100,9 @@ class CheckedRelay final : RelayEnvironment {
                              if (const auto woken = weak.lock()) run_turn(*woken);
                            });
   }
+
+  // Rounds with and without hedging alternate.
+  bool is_ahead(double progress) const override { return std::fmod(progress, 1) >= 0.5; }
 
   Simulator& simulator_;
   SimulatedRouter& router_;

@@ -66,6 +66,7 @@ const NodeProgress& RunTracker::find_slowest_node(bool (*is_selected)(const Node
   for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
     if (configuration_.nodes[index].machine == kNoMachine || !is_selected(configuration_.get_spec(plan_.setup, index)))
       continue;
+    if (configuration_.find_move_to(index) != nullptr) continue;  // Its source still has the sessions.
     if (slowest == &kNone || get_node(index).progress < slowest->progress) slowest = &get_node(index);
   }
   return *slowest;

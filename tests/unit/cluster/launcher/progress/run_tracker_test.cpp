@@ -80,6 +80,20 @@ TEST(RunTrackerTest, ProgressFollowsTheTradingPathsWhileAMovedReplayCatchesUp) {
   EXPECT_EQ(status.slowest_strategy, "replay");
 }
 
+TEST(RunTrackerTest, ProgressIgnoresTheFollowerOfAHandover) {
+  LaunchPlan plan;
+  plan.setup.machines.emplace_back();
+  plan.agents.emplace_back();
+  plan.setup.topology.assign(2, {.role = Role::kHost, .path = SessionPath::kLive, .holds_window = true});
+  Configuration configuration{.machines = {{}}, .moves = {{.source = 0, .successor = 1}}};
+  configuration.nodes.assign(2, {.machine = 0, .ports = NodePorts{}});
+  RunTracker tracker(plan, configuration);
+  tracker.add_progress(0, {.nodes = {{.progress = 0.4}, {.health = {.index = 1}, .progress = 0.01}}}, kSecond);
+  RunStatus status{.elapsed_seconds = 1};
+  tracker.update_status(status);
+  EXPECT_EQ(status.progress, 0.4);
+}
+
 TEST(RunTrackerTest, MeasuresAStallAfterTheFirstPosition) {
   EXPECT_EQ(measure_longest_stall_ms({{1, 0}, {5, 30}}), 4000U);
 }

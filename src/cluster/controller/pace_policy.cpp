@@ -1,0 +1,31 @@
+#include "cluster/controller/pace_policy.h"
+
+#include <utility>
+
+namespace lomond {
+namespace {
+
+// A session with this much lead for the time so far has that much less to do for the same part of the tape.
+constexpr double kMinRelativeLead = 0.1;
+constexpr double kMinLeadSliceCount = 2;
+// Twice the time from a session's step until every machine knows the resulting position.
+constexpr Duration kMinLeadDuration = 4 * kSecond;
+
+}  // namespace
+
+void PacePolicy::update_positions(const LaunchSetup& setup, ClusterView& view) {
+  // Multicast and the wall clock keep all hosts together, and their packets do not wait.
+  if (!setup.has_virtual_clock || setup.has_multicast_feed || view.now - update_time_ < kControlHeartbeatInterval)
+    return;
+  const auto interval = static_cast<double>(view.now - std::exchange(update_time_, view.now));
+  std::optional<double> slowest;
+  for (MachineIndex machine = 0; machine < view.machines.size(); ++machine) {
+    const std::optional<double> position = view.machines[machine].health.slowest_position;
+    if (position && view.is_responsive(machine)) slowest = std::min(*position, slowest.value_or(*position));
+  }
+  const double previous = std::exchange(view.slowest_position, slowest.value_or(0));
+  const double reporting_lead = std::max(view.slowest_position - previous, 0.0) * kMinLeadDuration / interval;
+  view.ahead_position = slowest ? (1 + kMinRelativeLead) * *slowest + kMinLeadSliceCount + reporting_lead : 0;
+}
+
+}  // namespace lomond
