@@ -32,7 +32,8 @@ std::optional<double> PaceMeter::find_slowest_position(Timestamp now) {
   return slowest;
 }
 
-void PaceMeter::update_table(PacingTable& table, double ahead_position, double core_count, Duration busy_time, Timestamp now) {
+void PaceMeter::update_table(PacingTable& table, double ahead_position, double core_count, Duration busy_time,
+                             Timestamp now) {
   const auto interval = static_cast<double>(std::max<Duration>(now - std::exchange(update_time_, now), 1));
   const Duration paced_time = table.paced_cpu_time;
   const double busy_cores = static_cast<double>(busy_time - std::exchange(busy_time_, busy_time)) / interval;

@@ -123,7 +123,7 @@ class CommitRelay::Implementation final : RelayEnvironment {
     writers_[index]->task->grant_turn(std::min(slack, 1.0), get_loop().get_time());
   }
 
-  bool is_ahead(double progress) const override { return config_.is_ahead(progress); }
+  double get_ahead_progress() const override { return config_.read_ahead_progress(); }
 
   const RelayConfig config_;
   TaskTable& tasks_;

@@ -14,7 +14,7 @@ struct RelayConfig {
   std::size_t tail_size = 1 << 20;  // Per followed stream.
   // If a later assignment has fenced a writer with this host_id, the relay reports it for its own process.
   std::uint32_t host_id = 0;
-  std::function<bool(double)> is_ahead = [](double) { return false; };  // See RelayEnvironment.
+  std::function<double()> read_ahead_progress = [] { return 0; };  // See RelayEnvironment.
 };
 
 // Blocks until no other process has the relay with this name, and returns its listener. A caller with a longer `delay`

@@ -76,7 +76,7 @@ void MailboxRelay::run_pass(Timestamp now) {
   for (const auto& group : groups_) {
     if (group->policy->get_send_time() <= now) send_round(*group, now);
   }
-  for (std::size_t count = 0; count < kMaxRepliesPerPass && !replies_.empty(); ++count) {
+  for (std::size_t count = 0; count < kMaxRepliesPerPass && get_reply_time() <= now; ++count) {
     send_reply(*replies_.back());
     replies_.pop_back();
   }
@@ -97,9 +97,13 @@ void MailboxRelay::queue_replies(Timestamp now) {
                     [](const Client* client) { return std::pair(client->progress, client->commit_time); });
 }
 
+Timestamp MailboxRelay::get_reply_time() const {
+  return replies_.empty() ? kNever : replies_.back()->group->policy->get_reply_time(*replies_.back());
+}
+
 Timestamp MailboxRelay::prepare_sleep(Timestamp now) {
-  if (!replies_.empty() || !committed_clients_.empty()) return now;
-  Timestamp due_time = kNever;
+  Timestamp due_time = get_reply_time();
+  if (due_time <= now || !committed_clients_.empty()) return now;
   double quiet_progress = kRealTimeProgress;
   for (const auto& group : groups_) {
     const RoundPolicy::QuietPeriod period = group->policy->get_quiet_period(now);
@@ -118,6 +122,7 @@ void MailboxRelay::read_request(Client& client, Timestamp now) {
   if (request == RelayRequest::kRecordEnd) {
     client.state = State::kWaitingForRound;
     client.group->policy->add_record(client, client.mailbox.progress, now);
+    client.sets_pace = client.progress < environment_.get_ahead_progress();
     if (++period_request_count_ > 2 * clients_.size()) {
       min_progress_ = {kBackgroundProgress, min_progress_[0]};
       period_request_count_ = 0;
@@ -161,8 +166,8 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
     }
   }
   round_count_ += part == RoundPart::kPartial ? 0 : 1;
-  group.client.set_hedging(!std::ranges::all_of(
-      round_, [this](const RoundPolicy::Writer* writer) { return environment_.is_ahead(writer->progress); }));
+  group.client.set_hedging(environment_.get_ahead_progress() == 0 ||
+                           std::ranges::any_of(round_, &RoundPolicy::Writer::sets_pace));
   group.client.send_round_part(part);
   if (part == RoundPart::kLast) group.policy->select_critical_writers();
 }

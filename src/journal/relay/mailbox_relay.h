@@ -19,8 +19,8 @@ class RelayEnvironment {
   // The mailbox has its reply. `slack` is minus its writer's urgency, or else how far that is ahead of the slowest one,
   // in units of progress.
   virtual void wake_writer(MailboxIndex index, double slack) = 0;
-  // Whether the run does not wait for a writer with this progress.
-  virtual bool is_ahead(double progress) const = 0;
+  // The run does not wait for a writer with at least this progress. Returns 0 if it is unknown.
+  virtual double get_ahead_progress() const = 0;
 };
 
 class MailboxRelay {
@@ -66,6 +66,7 @@ class MailboxRelay {
   void join_group(Client& client);
   void leave_group(Client& client);
   void queue_replies(Timestamp now);
+  Timestamp get_reply_time() const;
   void read_request(Client& client, Timestamp now);
   bool accept_request(Client& client, std::size_t payload_size);
   void send_round(Group& group, Timestamp now);

@@ -13,8 +13,15 @@ constexpr double kSmoothedStepCount = 8;
 constexpr int kMaxCommitWait = 4;
 // A hold lasts at most the commit latency divided by this.
 constexpr int kLatencyPerHold = 2;
+// A writer with half of the leader's steps or more settles at this lead, which absorbs its bursts.
+constexpr double kMinDeferredLead = kProgressPerWindow / 4;
 
 }  // namespace
+
+bool RemoteRoundPolicy::Leader::is_far_behind(const Writer& other) const {
+  return writer->sets_pace && writer->has_steps() &&
+         other.progress >= std::max(horizon, writer->progress + kMinDeferredLead);
+}
 
 void RemoteRoundPolicy::add_record(Writer& writer, double progress, Timestamp now) {
   end_turn(writer);
@@ -64,7 +71,10 @@ void RemoteRoundPolicy::handle_commit(Writer& writer, Timestamp now, Duration co
     leader->is_committed = true;
   }
   const Duration hold_duration = commit_latency / kLatencyPerHold;
-  if (!returns_within(hold_duration)) return;
+  const auto has_precedence = [&](const Leader& leader) {
+    return leader.deadline > now && leader.writer->turn_duration <= commit_latency && leader.is_far_behind(writer);
+  };
+  if (!returns_within(hold_duration) || std::ranges::any_of(leaders_, has_precedence)) return;
   if (held_writer_count_ == 0 || hold_deadline_ <= now) {
     ++hold_number_;
     held_writer_count_ = 0;
@@ -72,6 +82,14 @@ void RemoteRoundPolicy::handle_commit(Writer& writer, Timestamp now, Duration co
   }
   writer.hold_number = hold_number_;
   ++held_writer_count_;
+}
+
+Timestamp RemoteRoundPolicy::get_reply_time(const Writer& writer) const {
+  Timestamp time = 0;
+  for (const Leader& leader : leaders_) {
+    if (leader.is_committed && leader.is_far_behind(writer)) time = std::max(time, leader.deadline);
+  }
+  return time;
 }
 
 void RemoteRoundPolicy::remove_writer(Writer& writer) {

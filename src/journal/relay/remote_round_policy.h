@@ -3,6 +3,7 @@
 //
 // A record waits for the next round of a writer that is further behind, if that writer needs several more steps to
 // reach it. Any other record is on the critical path, and waits only briefly for the writers that committed with it.
+// Beside a writer that sets the run's pace, one that is far ahead takes its turn while the next round is in flight.
 #pragma once
 
 #include "journal/relay/round_policy.h"
@@ -15,6 +16,7 @@ class RemoteRoundPolicy final : public RoundPolicy {
   Timestamp get_send_time() const override;
   RoundPart start_round(std::vector<Writer*>& writers, Timestamp now, Duration commit_latency) override;
   void handle_commit(Writer& writer, Timestamp now, Duration commit_latency) override;
+  Timestamp get_reply_time(const Writer& writer) const override;
   void remove_writer(Writer& writer) override;
   QuietPeriod get_quiet_period(Timestamp now) const override;
 
@@ -25,6 +27,8 @@ class RemoteRoundPolicy final : public RoundPolicy {
     double horizon;      // Records with at least this progress wait for it,
     Timestamp deadline;  // but no longer than this.
     bool is_committed = false;
+
+    bool is_far_behind(const Writer& other) const;
   };
 
   void end_turn(Writer& writer);

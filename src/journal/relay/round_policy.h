@@ -32,6 +32,7 @@ class RoundPolicy {
     double return_rate = 1;    // The share of its recent turns that were short enough for a hold.
     double urgency = 0;        // Positive if it should not miss the round after its commit. The greatest runs first.
     bool is_critical = false;  // The round after its commit waits for its next record.
+    bool sets_pace = false;    // It is known to be among the slowest of the whole run.
 
     bool has_steps() const { return kRealTimeProgress < progress && progress < kBackgroundProgress; }
 
@@ -63,6 +64,8 @@ class RoundPolicy {
   // Follows the sending of a RoundPart::kLast, so that the replicas flush meanwhile.
   virtual void select_critical_writers() {}
   virtual void handle_commit(Writer& writer, Timestamp now, Duration commit_latency) = 0;
+  // Returns when a writer whose record has committed may start its turn. The result rises with its progress.
+  virtual Timestamp get_reply_time(const Writer& /*writer*/) const { return 0; }
   virtual void remove_writer(Writer& writer) = 0;
   virtual QuietPeriod get_quiet_period(Timestamp now) const = 0;
 };

@@ -38,8 +38,8 @@ RelayConfig make_relay_config(const NodeContext& context) {
           .standby_index = static_cast<int>(rank_in_group % journal::kReplicaCount),
           .tail_size = std::clamp(kTotalTailSize / (2 * strategy_count), kMinTailSize, kMaxTailSize),
           .host_id = context.get_launch().node_index,
-          .is_ahead = [slices_per_progress = shape.window_slices / journal::kProgressPerWindow](double progress) {
-            return get_pacing_table().is_ahead(progress * slices_per_progress);
+          .read_ahead_progress = [&shape] {
+            return journal::kProgressPerWindow * get_pacing_table().ahead_position / shape.window_slices;
           }};
 }
 

@@ -2,8 +2,6 @@
 // one would wake, so a lost wake-up stalls a session.
 #pragma once
 
-#include <cmath>
-
 #include "journal/relay/mailbox_relay.h"
 #include "tests/simulation/journal/checked_clients.h"
 
@@ -35,6 +33,8 @@ class CheckedRelay final : RelayEnvironment {
 
   // A session ends after its steps, or when it is fenced.
   std::size_t get_session_count() const { return sessions_.size(); }
+
+  double ahead_progress = 0;
 
  private:
   struct Session {
@@ -101,8 +101,7 @@ class CheckedRelay final : RelayEnvironment {
                            });
   }
 
-  // Rounds with and without hedging alternate.
-  bool is_ahead(double progress) const override { return std::fmod(progress, 1) >= 0.5; }
+  double get_ahead_progress() const override { return ahead_progress; }
 
   Simulator& simulator_;
   SimulatedRouter& router_;

@@ -82,6 +82,32 @@ TEST(RoundsTest, BesideALocalReplicaBothPeersGetEachRoundUnlessOneIsSlow) {
   EXPECT_LT(counts[2], kStepCount / 4);
 }
 
+TEST(RoundsTest, SessionThatIsAheadSendsItsRoundsToOnePeer) {
+  RelayScenario scenario;
+  scenario.clients[0].local_replica_index = 1;
+  scenario.replicas[1].max_disk_delay /= 10;
+  scenario.relay.ahead_progress = 0.5;
+  scenario.run_sessions(1);
+  const auto& counts = scenario.clients[0].round_counts;
+  EXPECT_LT(counts[0] + counts[2], kStepCount * 3 / 2);
+}
+
+TEST(RoundsTest, SessionThatSetsThePaceDoesNotWaitForTheTurnsOfOthers) {
+  const auto measure_slowest_session = [](double ahead_progress) {
+    RelayScenario scenario;
+    scenario.relay.ahead_progress = ahead_progress;
+    for (int index = 0; index < 6; ++index) {
+      scenario.oracles.push_back({fmt::format("paced-{}", index)});
+      const Duration turn_duration = (index == 0 ? 20 : 300) * kMicrosecond;
+      scenario.relay.add_session(scenario.oracles.back(), {kStepCount * (index + 1), turn_duration, 1000.0 * index, 1});
+    }
+    const Duration duration = scenario.measure_wait([&] { return scenario.relay.get_session_count() < 6; });
+    EXPECT_GT(scenario.oracles.back().get_length(), kStepCount / 3);
+    return duration;
+  };
+  EXPECT_LT(measure_slowest_session(500), measure_slowest_session(0) - Duration{kStepCount} * 100 * kMicrosecond);
+}
+
 TEST(RoundsTest, ReplicasReportTheProgressOfSteadyStreamsRarely) {
   RelayScenario scenario;
   for (int index = 0; index < 3; ++index) {

@@ -89,6 +89,20 @@ TEST_F(RemoteRoundPolicyTest, LeaderWaitsForTheOthersToSavePackets) {
   EXPECT_EQ(start_round(), 2);
 }
 
+TEST_F(RemoteRoundPolicyTest, WriterFarAheadOfOneThatSetsThePaceTakesItsTurnDuringTheNextRound) {
+  leader.sets_pace = true;
+  commit_records({&leader, &other});
+  policy.add_record(other, 70, now);
+  policy.add_record(leader, 51, now);
+  EXPECT_EQ(start_round(), 2);
+  commit_records({&other, &leader});
+  EXPECT_EQ(policy.get_reply_time(leader), 0);
+  EXPECT_EQ(policy.get_reply_time(other), now + kLatency);
+  policy.add_record(leader, 52, now);
+  EXPECT_EQ(start_round(), 1);
+  EXPECT_EQ(policy.get_reply_time(other), 0);
+}
+
 TEST_F(RemoteRoundPolicyTest, RoundHasFewBackgroundRecords) {
   std::array<RoundPolicy::Writer, 5> replays;
   for (RoundPolicy::Writer& replay : replays) policy.add_record(replay, kBackgroundProgress, now);
