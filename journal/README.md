@@ -73,6 +73,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [controller](decisions/controller.md) | Where is the configuration kept? | Paxos in memory | Exclusion after 1.9 s |
 | [assignment-epochs](decisions/assignment-epochs.md) | How is an old writer fenced? | The epoch includes the assignment | |
 | [session-placement](decisions/session-placement.md) | Where do sessions and replicas start? | Each session by itself, beside a replica | |
+| [pacing](decisions/pacing.md) | Where does the tail of the commits come from on small machines? | A CPU quota; work that is ahead leaves the core idle | |
 | [session-moves](decisions/session-moves.md) | How does a session move without stopping? | A follower, and a verified pause | |
 | [changing-machines](decisions/changing-machines.md) | How do machines join and leave? | By new configurations; voters by joint consensus | |
 | [batches](decisions/batches.md) | How do 10,000 strategies fit one machine? | In successive launches | |

@@ -172,6 +172,27 @@ TEST(ControllerTest, MovesAllButLateReplaysOffASlowMachine) {
   }
 }
 
+TEST(ControllerTest, MovesWorkOffASlowMachineOnlyIfTheRunWouldWaitForIt) {
+  RunningLaunch launch(6);
+  launch.machines[kWorker + 1].slowest_position = 100;
+  SimulatedMachine& slow = launch.machines[kWorker];
+  slow.load.probe_time = 5;
+  slow.slowest_position = slow.slowest_replay_position = 200;
+  launch.run_for(10 * kSecond);
+  EXPECT_EQ(launch.list_excluded_machines(), Machines{});
+  EXPECT_NEAR(slow.peer->get_ahead_position(), 112, 1e-9);
+
+  launch.machines[kWorker + 1].slowest_position = 190;
+  launch.run_for(10 * kSecond);
+  EXPECT_FALSE(launch.list_session_machines(SessionPath::kLive).contains(kWorker));
+  EXPECT_TRUE(launch.list_session_machines(SessionPath::kReplay).contains(kWorker));
+
+  slow.slowest_position.reset();
+  launch.machines[kWorker + 1].slowest_position = 300;
+  launch.run_for(5 * kSecond);
+  EXPECT_FALSE(launch.list_session_machines(SessionPath::kReplay).contains(kWorker));
+}
+
 TEST(ControllerTest, KeepsAMachineThatTheRunSaturates) {
   RunningLaunch launch(6);
   launch.machines[kWorker].load = {.idle_share = 0, .available_share = 0.5};

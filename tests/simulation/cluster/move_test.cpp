@@ -63,6 +63,30 @@ TEST(MoveTest, MovesTheBusiestSessionToTheFastestMachineOnce) {
   EXPECT_GE(running_time, 59 * kSecond);
 }
 
+TEST(MoveTest, LateInARunLeavesOnlyAMachineThatStaysSlower) {
+  SteppingLaunch launch(4);
+  launch.streams[kFirstSession].step_count = 300;
+  launch.run_for(300 * kSecond);
+  launch.remaining_share = 0.6;
+  launch.machines[kFirstWorker].step_latency = 1.5e-3;
+  launch.run_for(10 * kSecond);
+  EXPECT_TRUE(launch.get_latest().added_nodes.empty());
+  launch.run_for(40 * kSecond);
+  EXPECT_EQ(launch.get_latest().moves.size(), 1);
+}
+
+TEST(MoveTest, StartsNoFollowerWhoseBooksWouldTakeUntilTheEnd) {
+  for (const double remaining_share : {0.9, 0.3}) {
+    SteppingLaunch launch(4);
+    launch.remaining_share = remaining_share;
+    launch.streams[kFirstSession].step_count = 300;
+    launch.streams[kFirstSession].book_time = 0.2;
+    launch.machines[kFirstWorker].step_latency = 2e-3;
+    launch.run_for(20 * kSecond);
+    EXPECT_EQ(launch.find_session_machine(kFirstSession) == kFirstWorker, remaining_share == 0.3);
+  }
+}
+
 TEST(MoveTest, FollowsALoadThatShifts) {
   SteppingLaunch launch(4);
   for (const std::uint32_t first_index : {0U, 8U}) {

@@ -19,6 +19,7 @@ struct SimulatedStream {
   AssignmentNumber fence = 0;
   std::uint64_t reproducible_count = UINT64_MAX;  // A follower fails beyond it.
   double step_count = 0;                          // Per slice.
+  double book_time = 0;                           // Likewise.
 };
 
 class SimulatedMachine final : PeerEnvironment {
@@ -39,6 +40,8 @@ class SimulatedMachine final : PeerEnvironment {
   Duration link_delay = 0;
   MachineLoad load;
   double step_latency = 1e-3;
+  std::optional<double> slowest_position;
+  std::optional<double> slowest_replay_position;
   bool is_leaving = false;  // It then powers off once it may exit.
   bool has_tape = false;
   Timestamp tape_time = 0;
@@ -110,6 +113,7 @@ class SimulatedLaunch {
   double loss_probability = 0;  // Also that of a duplicate.
   Duration max_delay = 0;
   std::map<SessionAssignment, SimulatedStream> streams;
+  double remaining_share = 1;  // Of all sessions.
   std::uint64_t message_count = 0;
   std::size_t patch_size = 0;  // Of all configurations in heartbeats.
   std::uint64_t committed_record_count = 0;

@@ -208,6 +208,7 @@ class RandomRun : FaultyGroup {
         random_.draw_below(20), simulator_.draw_delay(30 * kMillisecond) + kMicrosecond,
         progress_values[random_.draw_below(progress_values.size())], random_.draw_fraction()};
     CheckedRelay& relay = random_.draw_boolean(0.5) ? relays_.front() : draw_element(relays_);
+    relay.ahead_progress = static_cast<double>(workload.step_count % 3) * 75;
     relay.add_session(draw_element(oracles_), workload);
   }
 
