@@ -171,3 +171,38 @@ def test_replica_ignores_the_directory_that_it_left_before_a_rebuild(network, ta
     (network.directory / "hold").unlink()
     finish_program(launcher)
     assert digest_exports(output_directory) == expected_digests
+
+
+def format_zoned_machines(zones, journal_numbers):
+    """machine1 has the sequencer. Any machine can take a replica, but journal_numbers get the first ones."""
+    entries = []
+    for number, zone in enumerate(zones, 1):
+        roles = ["sequencer", "coordinator"] if number == 1 else ["journal", "engine", "gateway", "host"]
+        is_spare = number > 1 and number not in journal_numbers
+        entries.append(f'[[machine]]\nname = "machine{number}"\naddress = "192.0.2.{number}"\nzone = "{zone}"\n'
+                       f'roles = {roles}\nspare = {str(is_spare).lower()}\n')
+    return 'feed = "unicast"\n' + "".join(entries)
+
+
+def test_run_loses_one_zone_of_four_and_recomputes_nothing(network, tape, expected_digests):
+    network.start_machines(9, format_zoned_machines("abcdabcdb", range(2, 10)))
+    launcher, output_directory = start_until_hold(network, tape)
+    for number in (2, 6, 9):
+        network.power_off_machine(number)
+    wait_for_three_copies(launcher, output_directory, [2, 6, 9])
+    (network.directory / "hold").unlink()
+    finish_program(launcher)
+    assert digest_exports(output_directory) == expected_digests
+    assert list_recomputed_events(output_directory) == [None] * 3
+
+
+def test_run_loses_most_voters_and_most_replicas_with_three_of_eight_machines(network, tape, expected_digests):
+    # Each of the five zones has a voter.
+    network.start_machines(8, format_zoned_machines("abcdeaaa", [2, 3, 4]))
+    launcher, output_directory = start_until_hold(network, tape)
+    for number in (2, 3, 5):
+        network.power_off_machine(number)
+    wait_for_three_copies(launcher, output_directory, [2, 3, 5])
+    (network.directory / "hold").unlink()
+    assert "cannot elect a controller" in finish_program(launcher).stderr
+    assert digest_exports(output_directory) == expected_digests
