@@ -63,9 +63,11 @@ NodeIndex ConfigurationDraft::find_first_node(Role role) const {
   return std::ranges::find(setup.topology, role, &NodeSpec::role) - setup.topology.begin();
 }
 
-MachineIndex ConfigurationDraft::find_first_machine(Role role) const {
-  return std::ranges::find_if(setup.machines, [&](const MachineSpec& spec) { return spec.has_role(role); }) -
-         setup.machines.begin();
+MachineIndex ConfigurationDraft::find_first_machine(Role role, MachineIndex default_machine) const {
+  const auto machine =
+      std::ranges::find_if(setup.machines, [&](const MachineSpec& spec) { return spec.has_role(role); });
+  return machine == setup.machines.end() ? default_machine
+                                         : static_cast<MachineIndex>(machine - setup.machines.begin());
 }
 
 NodeIndex ConfigurationDraft::add_node(NodeSpec spec, MachineIndex machine) {

@@ -14,8 +14,8 @@ class ConfigurationDraft : public Configuration {
   bool is_replica(NodeIndex index) const { return get_spec(index).role == Role::kJournal; }
   // Returns the size of the topology if it has no such node.
   NodeIndex find_first_node(Role role) const;
-  // Requires that one has the role.
-  MachineIndex find_first_machine(Role role) const;
+  // Returns default_machine if none has the role, as in a local run.
+  MachineIndex find_first_machine(Role role, MachineIndex default_machine) const;
   // Returns the latest report about the node's current assignment, or one with assignment 0.
   const NodeHealth& get_health(NodeIndex index) const;
   bool is_done(NodeIndex index) const { return get_health(index).is_done && !nodes[index].may_lack_seals(); }

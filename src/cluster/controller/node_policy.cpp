@@ -180,10 +180,11 @@ void handle_failed_nodes(ConfigurationDraft& draft) {
         (draft.is_tape_journalled || may_find_tape_elsewhere(draft, draft.nodes[index]))) {
       mover.move_node(index);
     } else if (draft.get_spec(index).role == Role::kSequencer &&
-               !draft.setup.machines[machine].has_role(Role::kSequencer)) {
+               !draft.setup.machines[machine].has_role(Role::kSequencer) &&
+               draft.find_first_machine(Role::kSequencer, machine) != machine) {
       // Its file may only have the tape's path.
       draft.nodes[index].failed_machines.push_back(machine);
-      if (!mover.move_node(index)) draft.assign_node(index, draft.find_first_machine(Role::kSequencer));
+      if (!mover.move_node(index)) draft.assign_node(index, draft.find_first_machine(Role::kSequencer, machine));
     } else if (health.is_input_error) {
       draft.end_run(RunPhase::kRejected, health.failure);
     } else if (draft.is_replica(index)) {

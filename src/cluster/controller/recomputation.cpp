@@ -55,7 +55,8 @@ void restart_feed_nodes(ConfigurationDraft& draft, bool has_survivor) {
   } else {
     restart_coordinator(draft);
   }
-  restart_writer(draft, sequencer, draft.find_first_machine(Role::kSequencer), has_survivor);
+  restart_writer(draft, sequencer, draft.find_first_machine(Role::kSequencer, draft.nodes[coordinator].machine),
+                 has_survivor);
 }
 
 }  // namespace
