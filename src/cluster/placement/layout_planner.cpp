@@ -23,6 +23,8 @@ constexpr std::size_t kNodesPerHostMachine = 10;
 constexpr std::size_t kMinCoresForSequencerCore = 8;
 constexpr std::size_t kCoresPerEngine = 4;
 constexpr double kMinBusyStepFactor = 1.5;
+// Of the tape. On one core, the books and events of such a strategy take as long as the whole tape takes the sequencer.
+constexpr double kMinWideMessageShare = 0.4;
 
 // Returns the spares only if no other machine has the role.
 std::vector<MachineIndex> find_machines(const std::vector<MachineSpec>& machines, Role role) {
@@ -102,6 +104,7 @@ class LayoutPlanner {
     std::vector<NodeIndex> engines(shape_.engines);
     std::iota(engines.begin(), engines.end(), get_node_index(shape_, Role::kEngine, 0));
     place_selected_nodes(engines);
+    if (requested_shape_.hosts == 0 && requested_shape_.gateways == 0) spread_wide_strategies();
     plan_publishers();
     plan_journal_groups();
     update_topology();
@@ -190,6 +193,40 @@ class LayoutPlanner {
     place_selected_nodes(separate_replays);
   }
 
+  // A gateway's copy and a strategy's replays are each two fifths of their one-core machine's work for a wide strategy.
+  // They go to machines without a session. With predictors, which end the waits for commits, any other machine will do.
+  void spread_wide_strategies() {
+    const std::vector<double> loads = sum_loads(layout_.topology, layout_.placement, machines_.size());
+    const auto is_wide = [this](const NodeSpec& host) {
+      const std::uint32_t strategy_index = host.sessions.front().strategy_index;
+      return model_.get_message_share(strategy_index) >= kMinWideMessageShare &&
+             std::ranges::count(host.sessions, host.path, &SessionAssignment::path) == 1;
+    };
+    std::vector<bool> is_taken(machines_.size());
+    std::vector<NodeIndex> parts;
+    for (NodeIndex index = 0; index < layout_.topology.size(); ++index) {
+      const NodeSpec& node = layout_.topology[index];
+      if (node.role == Role::kSequencer) is_taken[layout_.placement[index]] = true;
+      if (node.role != Role::kHost) continue;
+      const MachineIndex machine = layout_.placement[index];
+      if (is_wide(node) || !shape_.has_predictors) is_taken[machine] = true;
+      if (!is_wide(node) || machines_[machine].core_count > 1) continue;
+      if (node.path == SessionPath::kLive)
+        parts.push_back(get_node_index(shape_, Role::kGateway, node.gateway_indices.front()));
+      if (node.path == SessionPath::kReplay && machine == layout_.placement[index - shape_.sim_hosts])
+        parts.push_back(index);
+    }
+    for (const NodeIndex part : parts) {
+      std::vector<MachineIndex> candidates = find_machines(machines_, layout_.topology[part].role);
+      std::erase_if(candidates, [&](MachineIndex machine) { return is_taken[machine]; });
+      if (candidates.empty()) continue;
+      layout_.placement[part] = std::ranges::min(candidates, {}, [&](MachineIndex machine) {
+        return (machines_[machine].other_load + loads[machine]) / machines_[machine].core_count;
+      });
+      is_taken[layout_.placement[part]] = true;
+    }
+  }
+
   MachineIndex get_host_machine(SessionAssignment session) const {
     const std::array<NodeIndex, 3> first_indices{0, shape_.hosts, shape_.hosts + shape_.sim_hosts};
     return planned_machines_.at(
@@ -198,10 +235,11 @@ class LayoutPlanner {
 
   // Each machine that reads the feed gets one. Those beside no `live` or `sim` host come last.
   void plan_publishers() {
-    std::array<std::set<MachineIndex>, kHostPaths.size()> readers;  // By path; engines count as kReplay.
+    std::array<std::set<MachineIndex>, kHostPaths.size()> readers;  // By path; other roles count as kReplay.
     for (NodeIndex index = 0; index < layout_.topology.size(); ++index) {
       const NodeSpec& node = layout_.topology[index];
-      if (node.role != Role::kHost && node.role != Role::kEngine) continue;
+      const bool is_separate_gateway = node.role == Role::kGateway && layout_.placement[index] != kNoMachine;
+      if (node.role != Role::kHost && node.role != Role::kEngine && !is_separate_gateway) continue;
       const SessionPath path = node.role == Role::kHost ? node.path : SessionPath::kReplay;
       if (machines_[layout_.placement[index]].has_role(Role::kPublisher))
         readers[static_cast<std::size_t>(path)].insert(layout_.placement[index]);

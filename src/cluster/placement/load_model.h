@@ -41,6 +41,7 @@ class LoadModel {
   std::uint32_t get_strategy_count() const { return demands_.size(); }
   // Returns the strategy's expected step count, divided by the mean.
   double get_step_factor(std::uint32_t strategy_index) const { return demands_[strategy_index].step_factor; }
+  double get_message_share(std::uint32_t strategy_index) const { return demands_[strategy_index].message_share; }
   // Strategies of one family have unknown step counts, and the same build and parameters. If one takes many steps, the
   // others probably do too.
   std::uint32_t get_family_index(std::uint32_t strategy_index) const { return demands_[strategy_index].family_index; }

@@ -238,6 +238,39 @@ TEST_F(LayoutPlannerTest, SpreadsEachFamilyOverTheHosts) {
   EXPECT_EQ(std::ranges::count(std::span(hosts).first(4), 0U), 2);
 }
 
+class WideStrategyTest : public LayoutPlannerTest {
+ protected:
+  // Returns the machines of the first strategy's three hosts and its gateway. Each must have a publisher.
+  std::set<MachineIndex> plan_strategy(double message_share, std::size_t other_count) {
+    use_machines_without_roles(12);
+    spec.strategies.clear();
+    spec.cluster = {.engines = 2, .has_predictors = spec.cluster.has_predictors};
+    add_instrument(message_share, 1);
+    add_instrument(0.01, other_count);
+    plan_nodes();
+    std::set<MachineIndex> machines{
+        layout.placement[get_node_index(spec.cluster, Role::kGateway, get_host_index(spec, {SessionPath::kLive, 0}))]};
+    for (const SessionPath path : kHostPaths) machines.insert(find_machine({path, 0}));
+    std::set<MachineIndex> publisher_machines;
+    for (NodeIndex index = 0; index < layout.topology.size(); ++index) {
+      if (layout.topology[index].role == Role::kPublisher) publisher_machines.insert(layout.placement[index]);
+    }
+    EXPECT_TRUE(std::ranges::includes(publisher_machines, machines));
+    return machines;
+  }
+};
+
+TEST_F(WideStrategyTest, HasItsGatewayAndReplaysOnIdleMachines) {
+  EXPECT_EQ(plan_strategy(0.6, 1).size(), 4U);
+  EXPECT_EQ(plan_strategy(0.1, 1).size(), 2U);
+}
+
+TEST_F(WideStrategyTest, SharesMachinesWithOtherSessionsOnlyWithPredictors) {
+  EXPECT_EQ(plan_strategy(0.6, 6).size(), 2U);
+  spec.cluster.has_predictors = true;
+  EXPECT_EQ(plan_strategy(0.6, 6).size(), 4U);
+}
+
 TEST_F(LayoutPlannerTest, KeepsExplicitCounts) {
   add_workers(2);
   add_instrument(1, 6);
