@@ -17,6 +17,7 @@ struct JournalAddress {
   std::size_t home_group_count = 0;
   // Optional. Whether replica n % 3 of group n / 3 is on the client's machine, in a cluster of several.
   std::function<bool(std::size_t replica_number)> is_local;
+  bool forwards_bulk_records = false;  // See ClientOptions. It has no effect on a group on one machine.
   // Optional, for a client without writers. After a stop request, each wait throws Error.
   std::stop_token stop_token;
 };

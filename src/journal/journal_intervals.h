@@ -34,6 +34,10 @@ constexpr Duration kQueryPeriod = 20 * kMillisecond;
 // A reader completes a takeover that has stood still for this long. A running writer needs two round trips.
 constexpr Duration kReaderTakeoverDelay = 2 * kSecond;
 
+// Without a commit for this long, a client sends its bulk records to all replicas itself, until the retry.
+constexpr Duration kForwardingTimeout = kSecond;
+constexpr Duration kForwardingRetryDelay = 10 * kSecond;
+
 // A replica that leaves an append unanswered for this long makes the stream move to another local group.
 constexpr Duration kMaxReplicaLateness = 250 * kMillisecond;
 // A move is abandoned unless all replicas of the new group have answered within this time.

@@ -185,6 +185,17 @@ bool GroupClient::is_required(int replica_index) const {
          is_available((replica_index + 2) % kReplicaCount);
 }
 
+// A stream keeps its forwarder unless that is slow, because batches from two could overtake each other.
+std::optional<int> GroupClient::select_forwarder(SessionId session_id) const {
+  if (!options_.forwards_bulk_records || environment.get_time() < forwarding_retry_time_) return std::nullopt;
+  for (int index = 0; index < kReplicaCount; ++index) {
+    if (!is_available(index) || is_required(index)) return std::nullopt;
+  }
+  const auto index = static_cast<int>(session_id % kReplicaCount);
+  if (index != standby_index_ || standby_selector_.can_answer_first({}, index)) return index;
+  return (index + 1 + session_id / kReplicaCount % 2) % kReplicaCount;
+}
+
 void GroupClient::select_read_replica() {
   read_replica_index = read_selector.draw_replica({is_available(0), is_available(1), is_available(2)}, random);
 }

@@ -33,6 +33,8 @@ struct ClientOptions {
   std::optional<int> standby_index;
   // The replicas compete for one disk. All clients then prefer the same standby, and read from it.
   bool has_shared_disk = false;
+  // Each bulk record goes to one replica, which forwards it to its peers. That saves two thirds of the client's bytes.
+  bool forwards_bulk_records = false;
 };
 
 class GroupClient;
@@ -148,6 +150,8 @@ class GroupClient {
   void handle_flushes(int replica_index, const FlushReply& reply);
   void advance_sessions();
   StandbySelector::Waits get_waits(Timestamp now) const;
+  // Returns the replica that should forward a writer's next bulk records, if any.
+  std::optional<int> select_forwarder(SessionId session_id) const;
   bool defer_batch(const StandbySelector::Waits& waits, Timestamp now);
   void send_appends(int replica_index, Timestamp now, RoundPart part = RoundPart::kWhole);
 
@@ -161,6 +165,7 @@ class GroupClient {
   Request round_ = RoundRequest{};
   RoundPart part_ = RoundPart::kWhole;  // Of the messages that send_round sends.
   Timestamp round_time_ = kNever;       // When send_round has work without any further event.
+  Timestamp forwarding_retry_time_ = 0;
   Counter& message_count_ = get_counter("journal_append_messages");
   std::map<SessionId, ClientSession*> sessions_;
   boost::unordered_flat_map<SessionId, StreamWriter*> writers_;

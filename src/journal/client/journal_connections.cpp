@@ -14,8 +14,9 @@ bool is_on_one_machine(const ReplicaResolvers& replicas) {
 
 GroupConnection::GroupConnection(EventLoop& loop, const ReplicaResolvers& replicas, const SecretKey& key,
                                  std::size_t group_index, std::optional<int> standby_index,
-                                 std::function<bool(std::size_t)> is_local)
-    : client(*this, hash_bytes(generate_key()), {standby_index, is_on_one_machine(replicas)}),
+                                 std::function<bool(std::size_t)> is_local, bool forwards_bulk_records)
+    : client(*this, hash_bytes(generate_key()),
+             {standby_index, is_on_one_machine(replicas), forwards_bulk_records && !is_on_one_machine(replicas)}),
       first_replica_(group_index * kReplicaCount),
       is_local_(std::move(is_local)) {
   for (int index = 0; index < kReplicaCount; ++index) {
@@ -42,7 +43,7 @@ void GroupConnection::update_waits(bool is_blocked) {
 GroupConnection& JournalConnections::get_group(std::size_t group_index) {
   return groups_
       .try_emplace(group_index, loop_, address_.replicas.at(group_index), address_.key, group_index, standby_index_,
-                   address_.is_local)
+                   address_.is_local, address_.forwards_bulk_records)
       .first->second;
 }
 

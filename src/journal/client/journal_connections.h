@@ -10,9 +10,10 @@ namespace lomond::journal {
 
 class GroupConnection final : public ClientEnvironment {
  public:
-  // See ClientOptions for standby_index, and JournalAddress for is_local.
+  // See ClientOptions for standby_index, and JournalAddress for the parameters after it.
   GroupConnection(EventLoop& loop, const ReplicaResolvers& replicas, const SecretKey& key, std::size_t group_index,
-                  std::optional<int> standby_index = std::nullopt, std::function<bool(std::size_t)> is_local = {});
+                  std::optional<int> standby_index = std::nullopt, std::function<bool(std::size_t)> is_local = {},
+                  bool forwards_bulk_records = false);
 
   void send_request(int replica_index, const Request& request) override {
     send_message(channels_[replica_index]->get_channel(), request);

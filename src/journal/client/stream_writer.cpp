@@ -43,10 +43,43 @@ StreamWriter::~StreamWriter() {
 void StreamWriter::append_records(std::span<const ByteSpan> records) {
   check_writable();
   records_.append_records(records);
+  const bool was_committed = is_committed();
   log_.record_count += records.size();
+  if (is_bulk_ && !records.empty()) delegate_records(was_committed);
   const std::size_t size = records_.get_memory_size();
   for (int index = 0; index < kReplicaCount; ++index) queue_appends(index, size - uncommitted_size_);
   set_uncommitted_size(size);
+}
+
+void StreamWriter::delegate_records(bool was_committed) {
+  if (was_committed) forwarding_.reset();
+  if (const std::optional<int> index = was_committed ? group_.select_forwarder(session_id_) : std::nullopt) {
+    forwarding_ = {*index, group_.environment.get_time() + kForwardingTimeout, group_.progress_count};
+    group_.request_wakeup(forwarding_->deadline);
+  }
+  for (int index = 0; index < kReplicaCount && forwarding_; ++index) {
+    if (index != forwarding_->replica_index) replicas_[index].sent_length = log_.get_length();
+  }
+}
+
+// While the client's other streams commit, the records are probably just queued behind theirs.
+void StreamWriter::check_forwarding() {
+  if (log_.commit_length >= log_.record_count) return forwarding_.reset();
+  if (!group_.poll_deadline(forwarding_->deadline)) return;
+  const Timestamp now = group_.environment.get_time();
+  if (std::exchange(forwarding_->progress_count, group_.progress_count) != group_.progress_count &&
+      now >= group_.forwarding_retry_time_)
+    return group_.request_wakeup(forwarding_->deadline = now + kForwardingTimeout);
+  ++get_counter("journal_forwarding_timeouts");
+  group_.forwarding_retry_time_ = now + kForwardingRetryDelay;
+  end_forwarding();
+}
+
+void StreamWriter::end_forwarding() {
+  for (int index = 0; index < kReplicaCount && forwarding_; ++index) {
+    if (index != forwarding_->replica_index) replicas_[index].sent_length = replicas_[index].flushed_length.value_or(0);
+  }
+  forwarding_.reset();
 }
 
 void StreamWriter::append_seal(Seal seal) {
@@ -91,6 +124,7 @@ Timestamp StreamWriter::handle_flush(int replica_index, const FlushedLength& flu
 }
 
 void StreamWriter::reset_replica(int replica_index) {
+  end_forwarding();
   ReplicaProgress& replica = replicas_[replica_index];
   replica.is_fence_sent = replica.is_adoption_sent = false;
   replica.sent_length = 0;
@@ -169,6 +203,7 @@ void StreamWriter::advance_state() {
     stop_writing(Phase::kLinked);
   }
   if (phase_ > Phase::kWriting) return;
+  if (forwarding_) check_forwarding();
   if (phase_ == Phase::kAdopting && group_.poll_deadline(adoption_deadline_)) {
     ++get_counter("journal_adoption_timeouts");
     source_deadline_ = group_.environment.get_time() + adoption_timeout_;
@@ -305,7 +340,8 @@ std::optional<Append> StreamWriter::take_append(int replica_index, std::size_t m
     link.entry_time = now;
     group_.queues_[replica_index].unflushed.push_back(link);
   }
-  return Append{session_id_, log_.commit_length, batch, batch.records.empty() ? log_.seal : kNoSeal};
+  return Append{session_id_, log_.commit_length, batch, batch.records.empty() ? log_.seal : kNoSeal,
+                forwarding_ && forwarding_->replica_index == replica_index && !batch.records.empty()};
 }
 
 }  // namespace lomond::journal

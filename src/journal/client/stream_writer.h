@@ -73,6 +73,13 @@ class StreamWriter final : public ClientSession {
  private:
   friend class GroupClient;
 
+  // The uncommitted records go only to one replica.
+  struct Forwarding {
+    int replica_index;
+    Timestamp deadline;
+    std::uint64_t progress_count;  // The group's, when the deadline was set.
+  };
+
   struct ReplicaProgress {
     bool is_fence_sent = false;
     bool is_adoption_sent = false;
@@ -101,6 +108,9 @@ class StreamWriter final : public ClientSession {
   void check_rebuilt_group();
   void confirm_commits();
   void release_records();
+  void delegate_records(bool was_committed);
+  void check_forwarding();
+  void end_forwarding();
   void check_writable() const;
   void set_uncommitted_size(std::size_t size);
   void send_requests(int replica_index);
@@ -125,6 +135,7 @@ class StreamWriter final : public ClientSession {
   bool may_have_lost_records_ = false;         // Constant once the takeover is complete.
   std::array<std::optional<StreamState>, kReplicaCount> fenced_logs_;
   StreamState adopted_log_;
+  std::optional<Forwarding> forwarding_;
   Duration adoption_timeout_ = 100 * kMillisecond;
   Timestamp adoption_deadline_ = kNever;
   int source_index_ =

@@ -47,7 +47,8 @@ struct Append {
   SessionId session_id;
   std::uint64_t commit_length;
   RecordBatch batch;
-  Seal seal = kNoSeal;  // Set if the batch is empty.
+  Seal seal = kNoSeal;            // Set if the batch is empty.
+  bool needs_forwarding = false;  // The writer sends the batch to no other replica.
 };
 
 // A client that has one round in flight sends the next one's records early, so that only the flush remains at its end.
@@ -176,6 +177,7 @@ struct TransferReply {
   std::string stream;
   StreamState log;
   RecordBatch batch;
+  bool is_forwarded = false;  // It answers no request, and may be dropped.
 };
 
 using Reply = std::variant<ViewReply, StateReply, FlushReply, ResendReply, RecordsReply, AvailabilityReply, GossipReply,

@@ -209,6 +209,7 @@ void Replica::append_batch(Stream& stream, const Append& append) {
   if (stream.writer->rebuild_number >= get_rebuild_number() || is_bug_planted("accept_commits_from_before_rebuild"))
     state.commit_length = std::max(state.commit_length, std::min(append.commit_length, batch.end_index));
   save_stream(stream, true);
+  if (append.needs_forwarding) forward_batch(stream, batch);
   if (state.is_bulk) return;
   std::vector<FlushedLength>& lengths = std::get<FlushReply>(stream.writer->client->appended_lengths).lengths;
   if (lengths.empty()) appending_client_ids_.push_back(stream.writer->key.first);

@@ -166,6 +166,7 @@ class Replica {
   void handle_message(ConnectionId connection_id, const TransferRequest& request);
   void handle_gossip(int peer_index, const GossipReply& gossip);
   void compare_with_peer(Stream& stream, int peer_index);
+  void forward_batch(const Stream& stream, const RecordBatch& batch);
   void handle_transfer(int peer_index, const TransferReply& transfer);
   void learn_incarnation(int peer_index, std::uint64_t incarnation);
   void raise_incarnation(std::uint64_t known_incarnation);

@@ -286,19 +286,31 @@ void Replica::handle_message(ConnectionId connection_id, const TransferRequest& 
                         });
 }
 
+// To a peer, this is a transfer that it has not requested.
+void Replica::forward_batch(const Stream& stream, const RecordBatch& batch) {
+  const Reply reply = TransferReply{stream.stored.log.name, stream.state, batch, true};
+  for (const auto& [connection_id, incarnation] : subscriber_incarnations_) network_.send_reply(connection_id, reply);
+}
+
 void Replica::handle_transfer(int peer_index, const TransferReply& transfer) {
+  // request_transfers would not have asked for it.
+  if (transfer.is_forwarded && (!is_serving_ || storage_.is_backlog_full())) return;
   verify_batch(transfer.batch);
   Stream& stream = get_stream(transfer.stream);
-  LOMOND_CHECK(peers_[peer_index].transfer_count > 0, "stream {}: replica {} sent a transfer, but transfer_count=0",
-               transfer.stream, peer_index);
-  stream.peers[peer_index].transfer_tick.reset();
-  --peers_[peer_index].transfer_count;
+  if (!transfer.is_forwarded) {
+    LOMOND_CHECK(peers_[peer_index].transfer_count > 0, "stream {}: replica {} sent a transfer, but transfer_count=0",
+                 transfer.stream, peer_index);
+    stream.peers[peer_index].transfer_tick.reset();
+    --peers_[peer_index].transfer_count;
+  }
   raise_fence(stream, transfer.log.fence_epoch, transfer.log.is_bulk);
   // Either log may have changed since the request.
   const RecordBatch& batch = transfer.batch;
   const std::optional<std::uint64_t> first_index = find_copy_start(stream, transfer.log, batch);
   if (!first_index) return;
-  get_counter("journal_transferred_records") += batch.end_index - *first_index;
+  if (transfer.is_forwarded) stream.transfer_due_tick = tick_ + kTransferDelayTicks;
+  get_counter(transfer.is_forwarded ? "journal_forwarded_records" : "journal_transferred_records") +=
+      batch.end_index - *first_index;
   copy_log(stream, transfer.log, slice_batch(batch, *first_index, batch.end_index));
   lagging_streams_.insert(stream.stored.index);
   if (!is_serving_) restore_salvaged_updates();

@@ -49,6 +49,9 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
  private:
   static constexpr std::size_t kMaxStalledGossipSize = 32 << 20;
 
+  // A peer that is further behind requests the records when it has room for them.
+  static constexpr std::size_t kMaxForwardingBacklogSize = 16 << 20;
+
   struct GossipBacklog {
     std::size_t channel_size = 0;
     std::size_t stalled_size = 0;  // Queued since the channel's backlog last shrank.
@@ -109,6 +112,9 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     Channel* channel = server_->find_channel(connection_id);
     if (channel == nullptr) return;
     if (std::holds_alternative<GossipReply>(reply)) return send_gossip(connection_id, *channel, reply);
+    const auto* transfer = std::get_if<TransferReply>(&reply);
+    if (transfer != nullptr && transfer->is_forwarded && channel->get_backlog_size() > kMaxForwardingBacklogSize)
+      return;
     send_message(channel, reply);
     // Acknowledgements go first. Each reply to a reader may be large, and wakes a process.
     if (std::holds_alternative<FlushReply>(reply)) channel->flush_output();

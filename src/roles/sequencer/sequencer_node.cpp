@@ -3,6 +3,7 @@
 
 #include "feed/sequencer/feed_writer.h"
 #include "feed/sequencer/sequencer.h"
+#include "journal/client/replicated_store.h"
 #include "roles/node/coordinator_client.h"
 #include "roles/node/node_intervals.h"
 #include "roles/sequencer/prediction_import.h"
@@ -37,7 +38,9 @@ void run_sequencer_node(NodeContext& context) {
   };
   start_thread([&] {
     set_thread_class(ThreadClass::kBulk);
-    const auto store = context.get_directory().open_journal();
+    JournalAddress address = context.get_directory().get_journal_address();
+    address.forwards_bulk_records = true;
+    const auto store = connect_journal(std::move(address));
     if (check_feed_seals(*store, ReadMode::kCommitted)) return finish_task();
     const RunSpec& spec = context.get_spec();
     SequencerConfig config{.tape_path = spec.tape_path,

@@ -32,8 +32,10 @@ TEST(RandomRunTest, KeepsBatchedCommitsAndMakesProgress) {
 }
 
 TEST(RandomRunTest, KeepsRelayedCommitsAndMakesProgress) {
-  simulate_seeds(get_test_seeds(kDefaultSeedCount / 4, 0),
-                 [](std::uint64_t seed) { simulate_random_run(seed, AppendMode::kRelayed); });
+  const std::vector<std::uint64_t> seeds = get_test_seeds(kDefaultSeedCount / 4, 0);
+  for (const CounterValue& counter : read_counters()) get_counter(counter.name) = 0;
+  simulate_seeds(seeds, [](std::uint64_t seed) { simulate_random_run(seed, AppendMode::kRelayed); });
+  EXPECT_TRUE(get_counter("journal_forwarded_records") > 0 || seeds.size() < kDefaultSeedCount / 4);
 }
 
 TEST(RandomRunTest, FinishesWithAReplicaThatNeverReturns) {

@@ -186,6 +186,53 @@ TEST(RoundsTest, TwoReplicasOfOneMachineCommitOnlyWithTheThird) {
   scenario.measure_wait([&] { return writer.is_committed() && reader.has_batch(); });
 }
 
+struct BulkScenario : RelayScenario {
+  BulkScenario() {
+    for (int index = 0; index < 6; ++index)
+      writers.emplace_back(clients[1], oracles.emplace_back(StreamOracle{fmt::format("bulk-{}", index), true}), 1);
+    simulator.run_for(kSecond);
+  }
+
+  // Commits a record in each stream, kSliceCount times. Returns the time that this takes.
+  Duration commit_slices() {
+    Duration duration = 0;
+    for (int count = 0; count < kSliceCount; ++count) {
+      for (CheckedWriter& writer : writers) writer.append_random_record();
+      for (CheckedWriter& writer : writers) duration += measure_wait([&] { return writer.check_progress(); });
+      simulator.run_for(20 * kMillisecond);
+    }
+    return duration;
+  }
+
+  static constexpr int kSliceCount = 20;
+  std::deque<CheckedWriter> writers;
+};
+
+TEST(RoundsTest, BulkRecordsLeaveTheWriterOnce) {
+  BulkScenario scenario;
+  scenario.commit_slices();
+  const auto& counts = scenario.clients[1].round_counts;
+  EXPECT_LE(counts[0] + counts[1] + counts[2], scenario.writers.size() * BulkScenario::kSliceCount);
+  scenario.simulator.run_for(kSecond);
+  for (StreamOracle& oracle : scenario.oracles)
+    EXPECT_EQ(CheckedDiskReader(scenario).check_copies(oracle), kReplicaCount);
+}
+
+TEST(RoundsTest, BulkRecordsWaitOnceForReplicasThatCannotForwardThem) {
+  const std::map<std::string, std::function<void(BulkScenario&)>> faults{
+      {"pause", [](BulkScenario& scenario) { scenario.replicas[1].paused_until = 3600 * kSecond; }},
+      {"crash", [](BulkScenario& scenario) { scenario.replicas[1].crash(); }},
+      {"no links between replicas", [](BulkScenario& scenario) {
+         for (int index = 0; index < kReplicaCount; ++index)
+           std::fill_n(scenario.simulator.is_blocked[index].begin(), kReplicaCount, true);
+       }}};
+  for (const auto& [name, inject_fault] : faults) {
+    BulkScenario scenario;
+    inject_fault(scenario);
+    EXPECT_LT(scenario.commit_slices(), 3 * kForwardingTimeout) << name;
+  }
+}
+
 TEST(RoundsTest, UnhealthyReplicaSetsThePaceOfNeitherStepsNorReads) {
   RelayScenario healthy;
   const Duration step_duration = healthy.run_sessions(2);

@@ -244,7 +244,7 @@ SimulatedCluster::SimulatedCluster(std::uint64_t seed, bool has_standbys, const 
     : simulator(seed, other) {
   for (int index = 0; index < kReplicaCount; ++index) replicas.emplace_back(simulator, index).start();
   for (int index = kReplicaCount; index < kNodeCount; ++index) {
-    const ClientOptions options{index % kReplicaCount, index == kNodeCount - 1};
+    const ClientOptions options{index % kReplicaCount, index == kNodeCount - 1, index != kNodeCount - 1};
     clients.emplace_back(simulator, index, has_standbys ? options : ClientOptions());
   }
 }

@@ -204,7 +204,8 @@ class SimulatedRouter final : public GroupRouter {
 };
 
 struct SimulatedCluster {
-  // With has_standbys, each client sends its rounds to two replicas. See Simulator for `other`.
+  // With has_standbys, each client sends its rounds to two replicas, and most have their bulk records forwarded. See
+  // Simulator for `other`.
   explicit SimulatedCluster(std::uint64_t seed, bool has_standbys = false, const Simulator* other = nullptr);
 
   Simulator simulator;
