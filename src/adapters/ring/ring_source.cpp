@@ -74,12 +74,30 @@ SliceIndex RingSource::find_slice(Timestamp time) {
 
 Bytes RingSource::fetch_snapshot(PartitionId partition, Timestamp time) {
   const SliceIndex index = find_journal_slice(ring_, time);
-  if (options_.fetch_live_snapshot && index >= first_live_slice_) return options_.fetch_live_snapshot(partition, time);
+  if (options_.fetch_live_snapshots && index >= first_live_slice_) return take_live_snapshot(partition, time);
   if (!options_.has_ticks && views_.contains(index)) {
     const ByteSpan image = views_[index].partitions[partition];
     if (!image.empty() && get_image_header(image).has_book_index != 0) return write_snapshot_at(image, time);
   }
   return journal_slices_.fetch_snapshot(partition, time);
+}
+
+// A session asks for its partitions in ascending order. They are fetched together, so that the engines work at once.
+Bytes RingSource::take_live_snapshot(PartitionId partition, Timestamp time) {
+  if (!live_snapshots_.contains({time, partition})) {
+    PartitionSet partitions = PartitionSet().set(partition);
+    const std::span<const Listing> listings =
+        views_.empty() ? std::span<const Listing>() : views_.begin()->second.listings;
+    ListingFilter filter(options_.selection);
+    for (const Listing& listing : filter.select_listings(listings)) {
+      if (get_partition(listing.locate) > partition) partitions.set(get_partition(listing.locate));
+    }
+    ChunkArray snapshots = options_.fetch_live_snapshots(partitions, time);
+    for (PartitionId fetched = partition; fetched < kPartitionCount; ++fetched) {
+      if (partitions[fetched]) live_snapshots_[{time, fetched}] = std::move(snapshots[fetched]);
+    }
+  }
+  return std::move(live_snapshots_.extract({time, partition}).mapped());
 }
 
 void RingSource::retain_venue_slices(SliceIndex index) {

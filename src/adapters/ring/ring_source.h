@@ -5,6 +5,7 @@
 #include <map>
 
 #include "adapters/ring/slice_ring.h"
+#include "feed/storage/manifest.h"
 #include "runtime/delivery/listing_filter.h"
 
 namespace lomond {
@@ -19,7 +20,7 @@ class RingSource final : public SliceSource {
   struct Options {
     SymbolSelection selection;
     bool has_ticks = false;  // The ring holds the wall clock's ticks instead of the journal's slices.
-    std::function<Bytes(PartitionId, Timestamp)> fetch_live_snapshot;  // Live path only.
+    std::function<ChunkArray(const PartitionSet&, Timestamp)> fetch_live_snapshots;  // Live path only.
     bool is_predictor = false;
   };
 
@@ -51,6 +52,7 @@ class RingSource final : public SliceSource {
  private:
   ByteSpan get_bytes(Extent extent) const;
   const SliceDescriptor& wait_for_slice(SliceIndex index);
+  Bytes take_live_snapshot(PartitionId partition, Timestamp time);
   void check_failures(const SliceDescriptor& descriptor, std::span<const Listing> listings);
   void wake_host() const;
 
@@ -65,6 +67,7 @@ class RingSource final : public SliceSource {
   SliceIndex first_ring_slice_;
   SliceIndex first_live_slice_;
   std::map<SliceIndex, SliceView> views_;
+  std::map<std::pair<Timestamp, PartitionId>, Bytes> live_snapshots_;  // Fetched with an earlier partition.
   SliceIndex polled_end_;
   Timestamp feed_end_time_ = 0;
 };

@@ -126,24 +126,35 @@ class Worker {
 
   RingSource::Options make_ring_options() {
     RingSource::Options options{launch_.config.strategy.symbols, launch_.has_ticks()};
-    if (path_ == SessionPath::kLive) options.fetch_live_snapshot = std::bind_front(&Worker::fetch_live_snapshot, this);
+    if (path_ == SessionPath::kLive)
+      options.fetch_live_snapshots = std::bind_front(&Worker::fetch_live_snapshots, this);
     return options;
   }
 
   // GLIMPSE serves only the engines' window, which a session can leave at any time.
-  Bytes fetch_live_snapshot(PartitionId partition, Timestamp time) const {
-    if (get_page().move_count == 0) {
-      try {
-        return fetch_glimpse_snapshot(
-                   directory_.get_resolver(Role::kEngine, partition % launch_.shape.engines, Service::kPublic),
-                   {login_.username, login_.password, get_run_tag(launch_.run_id), partition, time})
-            .chunk;
-      } catch (const Error& error) {
-        log_info("{}", error.what());
+  ChunkArray fetch_live_snapshots(const PartitionSet& partitions, Timestamp time) const {
+    ChunkArray snapshots;
+    std::vector<FeedReloadRequest> requests;
+    for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+      if (!partitions[partition]) continue;
+      if (get_page().move_count == 0 && requests.empty()) {
+        try {
+          snapshots[partition] =
+              fetch_glimpse_snapshot(
+                  directory_.get_resolver(Role::kEngine, partition % launch_.shape.engines, Service::kPublic),
+                  {login_.username, login_.password, get_run_tag(launch_.run_id), partition, time})
+                  .chunk;
+          continue;
+        } catch (const Error& error) {
+          log_info("{}", error.what());
+        }
       }
+      requests.push_back({partition, find_journal_slice(*ring_.get_data<RingHeader>(), time), time});
     }
-    const FeedReloadRequest request{partition, find_journal_slice(*ring_.get_data<RingHeader>(), time), time};
-    return std::move(ReloadClient(directory_).fetch_chunks({request})[partition]);
+    ChunkArray reloaded = ReloadClient(directory_).fetch_chunks(requests);
+    for (const FeedReloadRequest& request : requests)
+      snapshots[request.partition] = std::move(reloaded[request.partition]);
+    return snapshots;
   }
 
   void run_live_session(const SessionSetup& setup) {

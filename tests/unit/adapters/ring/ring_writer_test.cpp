@@ -4,7 +4,10 @@
 
 #include <deque>
 
+#include "adapters/ring/ring_source.h"
 #include "base/codec.h"
+#include "feed/storage/journal_slice_source.h"
+#include "tests/support/memory_store.h"
 
 namespace lomond {
 namespace {
@@ -84,6 +87,31 @@ TEST_F(RingWriterTest, KeepsAReferencedSliceWhileLaterOnesInItsBlocksAreReleased
     retained_.resize(1);
   }
   EXPECT_TRUE(has_intact_images(1));
+}
+
+TEST(RingSource, FetchesTheLiveSnapshotsOfAllSelectedPartitionsTogether) {
+  RingWriter ring;
+  const std::vector<Listing> listings{{0, Symbol("A"), 1}, {0, Symbol("B"), 2}, {0, Symbol("C"), 3}};
+  const SliceInfo info{.is_last = true};
+  const RingSlice slice = SliceAssembler(ring, 1).add_part(0, {.view = {info, listings}}).value();
+  ring.publish_slice(kMainWindow, slice, 0);
+  ring.add_catalog_entry(info);
+  std::vector<PartitionSet> requests;
+  const auto fetch_snapshots = [&](const PartitionSet& partitions, Timestamp) {
+    requests.push_back(partitions);
+    ChunkArray snapshots;
+    for (PartitionId partition = 0; partition < kPartitionCount; ++partition)
+      snapshots[partition] = encode_value(partition);
+    return snapshots;
+  };
+  const SymbolSelection selection{false, {Symbol("A"), Symbol("C")}};
+  MemoryStore store;
+  JournalSliceSource journal_slices(store, ReadMode::kCommitted, selection, false);
+  const auto page = std::make_unique<WorkerPage>();
+  RingSource source(ring.get_header(), *page, -1, journal_slices, {selection, false, fetch_snapshots});
+  source.get_slice(0);
+  for (const PartitionId partition : {0, 1, 3}) EXPECT_EQ(source.fetch_snapshot(partition, 0), encode_value(partition));
+  EXPECT_EQ(requests, std::vector{PartitionSet().set(0).set(1).set(3)});
 }
 
 TEST(RingWriter, RefusesASliceThatWouldOverwriteTheDescriptorOfARetainedOne) {
