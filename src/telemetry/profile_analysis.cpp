@@ -244,6 +244,9 @@ RunProfile analyze_run(const RunMeasurements& run) {
     if (name.starts_with(kCpuCounterPrefix))
       profile.cpu_seconds[name.substr(kCpuCounterPrefix.size())] = static_cast<double>(value) / 1e3;
   }
+  if (!run.samples.empty())
+    profile.other_cpu_seconds =
+        to_seconds(std::max<Duration>(run.samples.back().total.usage.busy - sum_cpu_time(run.counters), 0));
   add_machines(run, profile);
   add_sessions(run, profile);
   profile.advice = advise_on_predictors(run, profile);

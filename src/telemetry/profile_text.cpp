@@ -71,7 +71,7 @@ std::string format_usage(const RunProfile& profile) {
   }
   for (const char* separator = "CPU seconds: "; const auto& [name, seconds] : profile.cpu_seconds)
     text += fmt::format("{}{} {:.1f}", std::exchange(separator, ", "), name, seconds);
-  return profile.cpu_seconds.empty() ? text : text + '\n';
+  return profile.cpu_seconds.empty() ? text : text + fmt::format(", other {:.1f}\n", profile.other_cpu_seconds);
 }
 
 // The last three columns are of the slowest session that commits.

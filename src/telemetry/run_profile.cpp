@@ -24,7 +24,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProfileSample, seconds, slowest_progress, med
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunProfile, state, duration_seconds, machine_count, limit, advice,
                                                 phases, usage_end_seconds, usage, busiest_machines, cpu_seconds,
                                                 session_seconds, commit_hops, slowest_sessions, timeline, machines,
-                                                critical_machines, machine_quorums_us)
+                                                critical_machines, machine_quorums_us, other_cpu_seconds)
 
 std::string format_profile_json(const RunProfile& profile) {
   nlohmann::json json = profile;

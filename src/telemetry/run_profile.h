@@ -94,6 +94,7 @@ struct RunProfile {
   std::vector<ProfileMachine> critical_machines;
   std::vector<double> machine_quorums_us;     // The 10th, 50th and 90th percentile of ProfileMachine::quorum_us.
   std::map<std::string, double> cpu_seconds;  // By kind of process.
+  double other_cpu_seconds = 0;               // The machines' busy time outside those.
   std::map<std::string, SessionSeconds> session_seconds;  // The sums for `live` and `sim`.
   std::vector<ProfileHop> commit_hops;
   std::vector<ProfileSession> slowest_sessions;

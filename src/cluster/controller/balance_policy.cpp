@@ -12,6 +12,8 @@ namespace {
 constexpr double kStepOverhead = 200e-6;
 // Likewise: what a round costs the sessions on a machine that only stores it.
 constexpr double kPeerRoundOverhead = 100e-6;
+// Without a local replica, a commit waits for two other machines instead of the first of two.
+constexpr double kRemoteQuorumFactor = 1.5;
 
 // All times are in the unit of SessionLoad.
 struct MachineModel {
@@ -98,7 +100,9 @@ double predict_compute_time(const MachineModel& source, const MachineModel& targ
 }
 
 double predict_target_time(const MachineModel& source, const MachineModel& target, const SessionLoad& moved) {
-  const double own_time = predict_compute_time(source, target, moved) + moved.step_count * target.quorum_latency;
+  const bool is_unmeasured_remote = target.sessions.empty() && target.peers.empty() && !source.peers.empty();
+  const double latency = target.quorum_latency * (is_unmeasured_remote ? kRemoteQuorumFactor : 1);
+  const double own_time = predict_compute_time(source, target, moved) + moved.step_count * latency;
   return std::max(own_time + target.work, target.time + get_work(moved) / target.core_count);
 }
 

@@ -105,7 +105,9 @@ TEST(ProfileAnalysisTest, UsageEndsWhenNineTenthsHaveFinished) {
   for (int index = 0; index < 10; ++index) run.sessions.push_back({.seal_time = (index == 0 ? 40 : 10) * kSecond});
   run.samples = {{.time = 10 * kSecond, .total = {"", {.busy = 8 * kSecond, .idle = 2 * kSecond}, 3 * kSecond}},
                  {.time = 40 * kSecond, .total = {"", {.busy = 8 * kSecond, .idle = 32 * kSecond}, 3 * kSecond}}};
+  run.counters["cpu_ms.engine"] = 6'000;
   const RunProfile profile = analyze_run(run);
+  EXPECT_EQ(profile.other_cpu_seconds, 2);
   EXPECT_EQ(
       std::tuple(profile.usage_end_seconds, profile.usage.computing, profile.usage.sending, profile.usage.waiting),
       std::tuple(10., 0.5, 0.3, 0.2));

@@ -66,6 +66,6 @@ function createProfileView() {
         profile.machine_count > 1 && [profile.busiest_machines.map((machine) => createMachineRow(machine, "")),
           (profile.critical_machines ?? []).map((machine, index) => createMachineRow(machine, index ? ", its peer" : ", slowest session"))]]),
       createHtml("p", {}, createHtml("small", {}, "CPU seconds: ",
-        Object.entries(profile.cpu_seconds).map(([name, seconds]) => `${name} ${seconds.toFixed(1)}`).join(", ")))),
+        Object.entries({ ...profile.cpu_seconds, other: profile.other_cpu_seconds ?? 0 }).map(([name, seconds]) => `${name} ${seconds.toFixed(1)}`).join(", ")))),
   ];
 }
