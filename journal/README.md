@@ -75,6 +75,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [session-placement](decisions/session-placement.md) | Where do sessions and replicas start? | Each session by itself, beside a replica | |
 | [pacing](decisions/pacing.md) | Where does the tail of the commits come from on small machines? | A CPU quota; work that is ahead leaves the core idle | |
 | [session-moves](decisions/session-moves.md) | How does a session move without stopping? | A follower, and a verified pause | |
+| [lone-survivor](decisions/lone-survivor.md) | Is the last disk of a group complete? | If the stream's living writer confirms it | |
 | [changing-machines](decisions/changing-machines.md) | How do machines join and leave? | By new configurations; voters by joint consensus | |
 | [batches](decisions/batches.md) | How do 10,000 strategies fit one machine? | In successive launches | |
 | [sweeps](decisions/sweeps.md) | How do many days and seeds run? | As child runs, while cores are idle | |

@@ -49,10 +49,12 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 
 - [`--abandon-disk` needed the output directory](journal/abandon-disk-needed-output-directory.md)
 - [A backup and a lagging replica proved a false end](journal/backup-proved-a-false-end.md)
+- [A session could restore a checkpoint of an earlier attempt](journal/checkpoint-of-an-earlier-attempt.md)
 - [A replica with a damaged log counted as intact](journal/damaged-log-counted-as-intact.md)
 - [An intact disk was abandoned while a damaged peer needed it](journal/disk-abandoned-beside-unrecovered-peer.md)
 - [Empty replicas recovered from each other](journal/empty-replicas-recovered-from-each-other.md)
 - [`endpoints.json` waited for the third replica](journal/endpoints-waited-for-third-replica.md)
+- [A regression script counted reports that no export shows](journal/export-count-raced-with-sim.md)
 - [A failed launch hid the replicas that had moved](journal/failed-launch-hid-moved-replicas.md)
 - [A file of another run supplied a run's records](journal/files-of-another-run-supplied-records.md)
 - [The machine of an abandoned replica blocked retention](journal/former-replica-kept-its-claim.md)

@@ -17,9 +17,26 @@ Each commit also sent the whole configuration to every machine, which a [handove
 
 The coordinator used to work out who holds the window from the sessions that hosts claimed. A follower claims sessions that it may never get, so the configuration now says which nodes hold it.
 
+## The replicas of ended runs
+
+A finished run has no controller, and its readers take the placement from an output directory that the leaving machine cannot reach.
+
+| Option | Consequence |
+|---|---|
+| Start a launch of only the replicas, and move one as a running run does | It needs the run's plan, voters and both peers, for each of dozens of runs in 25 s. It also changes files that readers may have open |
+| The target pulls the files | A new request of `lomond node`, and a target that must know the source's address |
+| **The source pushes 16 MiB parts as tasks** | No new request. The target's event loop never waits for a flush, because a task is a process |
+
+The copy has the name of the original's machine and its launch, which survive further handovers. A reader asks all machines what they have, and takes a copy only where the original does not answer and both match its placement.
+So a copy from before a resume or a later batch is never used. A machine takes one replica of a group, and none once it has got SIGTERM itself.
+
+A planned departure showed as one restart for each engine, replica and `replay` host that moved, because a machine took each assignment but the first for one. The controller now says which are planned.
+
 ## Not built
 
-- The replicas of finished runs stay on a leaving machine.
+- A resumption does not use the copies of a stopped run, and files that strategies wrote stay on the leaving machine.
+- A machine that only restarts, as for an upgrade, hands over too. The second copy stays until the run is deleted.
+- The copies share the 25 s and the network with the handover of running runs. Their speed was not measured at a full night's size.
 - New roles, addresses or zones of a known machine need a resume.
 - A machine that leaves while no launcher runs cannot be replaced by a new one, because only a launcher reads the file.
 - The launcher and the agents are not simulated, only the controller with models of both.

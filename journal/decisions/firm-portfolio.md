@@ -36,7 +36,7 @@ journal machines, whose CPU time sets the pace. The next commit removed it.
 **Wrong guess:** that the analysis could wait for the end. On a full night on 32 cores, the command ended 33 s after the last verdict, which is 7%. On 64 small machines at scale 0.04 it ended 6.5 to 10 s after it.
 
 **Chosen: following through the replicas' own protocol,** as replays do. When the nodes have stopped, each stream continues at the same record in the stored run. A quiet session has no report that
-advances it, so its venue checkpoints do, less the longest delay of 60 s. The analysis starts again after the run if it fails, or if a group was rebuilt, because a recomputed stream may have other records.
+advances it, so its venue checkpoints do, less the longest delay of 60 s. The analysis starts again after the run if it fails, and at once if a group was rebuilt, because a recomputed stream may have other records.
 Runs in batches and on the wall clock are analyzed afterwards. With 60 strategies at scale 0.02, the command ended 0.2 s after the last verdict, where the analysis alone takes 0.76 s; one run on a loaded machine.
 The [full night on 131 small machines](../measurements/night-profiles.md) ended 1.3 s after its last verdict, which is 0.1%.
 

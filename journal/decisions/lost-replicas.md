@@ -75,8 +75,6 @@ The groups were small (the run was a minute long), so the copy times say little 
 
 An earlier run that lost 12 of 36 machines stalled: see [late-parent-reply](../bugs/cluster/late-parent-reply.md). These two runs have that fix.
 
-## Not built
+## Later changes
 
-- Confirmation by a living writer. It would spare the restart of hosts whose machines survive, make `recomputed_from_event` exact for them, and save wall-clock runs whose writers live. The writer would keep its records until
-  all three replicas have flushed them, and stop if a rebuilt group is shorter than that. It must also verify the earlier extents, its checkpoints, and the seals of finished sessions on its host.
-- The wait of two `failure_timeout`s before a rebuild stalls the group's sessions, and through the window the others.
+[A lone survivor](lone-survivor.md) replaced the restart of living writers and the wait of 20 s. A checkpoint is now [matched by a digest](../bugs/journal/checkpoint-of-an-earlier-attempt.md).

@@ -139,12 +139,12 @@ class ParityJob {
 
   void follow_portfolio(const Deployment& deployment) {
     const Configuration& configuration = deployment.get_configuration();
-    if (!configuration.rebuilt_groups.empty()) return firm_evaluator_.stop_following();
     std::vector<Endpoint> replicas;
     for (NodeIndex index = 0; index < count_replicas(deployment.get_launch_plan().setup); ++index)
       replicas.push_back(deployment.get_address(index)[0]);
-    if (std::ranges::count(replicas, 0, &Endpoint::port) < std::ssize(replicas))
-      firm_evaluator_.follow_replicas(deployment.get_run_key(), std::move(replicas));
+    const std::size_t rebuild_count = configuration.rebuilt_groups.size();
+    if (rebuild_count > 0 || std::ranges::count(replicas, 0, &Endpoint::port) < std::ssize(replicas))
+      firm_evaluator_.follow_replicas(deployment.get_run_key(), std::move(replicas), rebuild_count);
   }
 
   void evaluate_run() {

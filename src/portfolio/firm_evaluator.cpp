@@ -34,16 +34,19 @@ FirmOutcome evaluate_firm(const RunArchive& archive) {
   }
 }
 
-void FirmEvaluator::follow_replicas(const SecretKey& key, std::vector<Endpoint> replicas) {
+void FirmEvaluator::follow_replicas(const SecretKey& key, std::vector<Endpoint> replicas, std::size_t rebuild_count) {
   const RunSpec& spec = archive_.get_spec();
   // On the wall clock, its load would become part of the delays that `live` records.
   if (has_stopped_ || spec.clock == ClockMode::kWall || (!has_firm_limits(archive_) && spec.strategies.size() < 2))
     return;
-  if (follower_) return follower_->set_replicas(std::move(replicas));
-  follower_.emplace(spec.cluster, key).set_replicas(std::move(replicas));
+  const bool has_lost_records = std::exchange(rebuild_count_, rebuild_count) != rebuild_count;
+  if (!analyses_.empty() && !has_lost_records) return analyses_.back().follower.set_replicas(std::move(replicas));
+  if (!analyses_.empty()) analyses_.back().follower.leave_replicas(std::nullopt);
+  Analysis& analysis = analyses_.emplace_back(spec.cluster, key);
+  analysis.follower.set_replicas(std::move(replicas));
   RunArchive running_run = archive_;
-  running_run.set_store_opener([this] { return follower_->open_store(); });
-  portfolio_ = std::async(std::launch::async, [running_run] {
+  running_run.set_store_opener([&analysis] { return analysis.follower.open_store(); });
+  analysis.portfolio = std::async(std::launch::async, [running_run] {
     set_thread_class(ThreadClass::kBulk);
     return analyze_running_portfolio(RunReader(running_run), "live", running_run.get_spec().firm_limits,
                                      std::min(get_core_count(), kMaxFollowingThreadCount));
@@ -51,15 +54,15 @@ void FirmEvaluator::follow_replicas(const SecretKey& key, std::vector<Endpoint> 
 }
 
 void FirmEvaluator::stop_following() {
-  if (std::exchange(has_stopped_, true) || !follower_) return;
-  follower_->leave_replicas(std::nullopt);
+  if (std::exchange(has_stopped_, true) || analyses_.empty()) return;
+  analyses_.back().follower.leave_replicas(std::nullopt);
 }
 
 FirmOutcome FirmEvaluator::finish_evaluation(const RunArchive& finished_run) {
-  if (std::exchange(has_stopped_, true) || !follower_) return evaluate_firm(finished_run);
-  follower_->leave_replicas(finished_run);
+  if (std::exchange(has_stopped_, true) || analyses_.empty()) return evaluate_firm(finished_run);
+  analyses_.back().follower.leave_replicas(finished_run);
   try {
-    const FirmPortfolio portfolio = portfolio_.get();
+    const FirmPortfolio portfolio = analyses_.back().portfolio.get();
     RunReader(finished_run).check_tape_hash();
     return make_outcome(portfolio);
   } catch (const Error&) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <future>
+#include <list>
 
 #include "parity/report/run_outcome.h"
 #include "portfolio/firm_ledger.h"
@@ -21,17 +22,25 @@ class FirmEvaluator {
   FirmEvaluator& operator=(const FirmEvaluator&) = delete;
   ~FirmEvaluator() { stop_following(); }
 
-  // The first call starts the analysis. Later ones tell it where the replicas have moved.
-  void follow_replicas(const SecretKey& key, std::vector<Endpoint> replicas);
-  // Discards the analysis for good. Call it if the journal may have lost records that it has read.
-  void stop_following();
+  // The first call starts the analysis. Later ones tell it where the replicas have moved. It starts again when
+  // rebuild_count rises, because the journal may have lost records that it has read.
+  void follow_replicas(const SecretKey& key, std::vector<Endpoint> replicas, std::size_t rebuild_count);
   // As evaluate_firm. It starts again if the analysis has failed.
   FirmOutcome finish_evaluation(const RunArchive& finished_run);
 
  private:
+  struct Analysis {
+    Analysis(const ClusterShape& shape, const SecretKey& key) : follower(shape, key) {}
+
+    JournalFollower follower;
+    std::future<FirmPortfolio> portfolio;
+  };
+
+  void stop_following();
+
   const RunArchive& archive_;
-  std::optional<JournalFollower> follower_;
-  std::future<FirmPortfolio> portfolio_;
+  std::list<Analysis> analyses_;  // All but the last have been stopped, and no caller waits for their threads.
+  std::size_t rebuild_count_ = 0;
   bool has_stopped_ = false;
 };
 

@@ -77,7 +77,7 @@ def test_run_finishes_with_the_same_exports(network, tape, local_run, expected_d
     assert first_event == (0 if lost_count == 3 else None)
 
 
-def test_only_sessions_whose_writers_are_lost_too_are_recomputed(network, tape, expected_digests):
+def test_only_sessions_whose_writers_are_lost_too_are_recomputed(network, tape, local_run, expected_digests):
     network.start_machines(9, MACHINES)
     launcher, output_directory = start_until_hold(network, tape)
     [host_machine] = {node["machine"] for node in read_status(output_directory)["nodes"] if node["name"] == "host-0"}
@@ -88,6 +88,7 @@ def test_only_sessions_whose_writers_are_lost_too_are_recomputed(network, tape, 
     finish_program(launcher)
     assert digest_exports(output_directory) == expected_digests
     assert any(event is not None for event in list_recomputed_events(output_directory))
+    assert read_summary(output_directory)["portfolio"] == read_summary(local_run)["portfolio"]
 
 
 @pytest.mark.parametrize("lost_count", [1, 2])
