@@ -74,37 +74,8 @@ inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind
   const Path cluster_file = get_cluster_file(arguments);
   const std::size_t machine_count = arguments.get_integer("--machines", 1).value_or(SIZE_MAX);
   if (cluster_file.empty() && arguments.has_option("--machines")) throw InputError("--machines needs --cluster");
-  RunSpec running_spec = spec;
-  LaunchSearch search;
-  // This also restores a missing output directory.
-  if (!cluster_file.empty()) search = find_running_layout(running_spec, kind, cluster_file, directory);
-  std::optional<ClusterLayout> new_layout;
-  RunSpec new_spec = spec;
-  // A new layout waits for late machines, and those may have the launch.
-  if (!search.has_majority) {
-    try {
-      new_layout = prepare_layout(new_spec, kind, cluster_file, directory, machine_count);
-    } catch (const Error&) {
-      // An attachment needs less than a new launch, for example no tape.
-      search = find_running_layout(running_spec, kind, cluster_file, directory);
-      if (!search.has_found_launch) throw;
-    }
-  }
-  if (new_layout) {
-    const std::size_t present_count = std::ranges::count(new_layout->cluster.machines, false, &MachineSpec::is_absent);
-    if (present_count > 0) search = find_running_layout(running_spec, kind, cluster_file, directory, present_count);
-  }
-  const bool abandons_disk = !arguments.values.at("--abandon-disk").empty();
-  if (abandons_disk && !std::filesystem::exists(directory / kRunRecordFile))
-    throw InputError("--abandon-disk applies only to a run that is resumed, and {} holds none", directory.string());
-  if (new_layout && !search.has_found_launch) {
-    spec = std::move(new_spec);
-    return *new_layout;
-  }
-  if (!search.layout || abandons_disk) return prepare_layout(spec, kind, cluster_file, directory, machine_count);
-  spec = std::move(running_spec);
-  print_diagnostic("Attaching to the run, which has continued on the cluster.\n");
-  return *search.layout;
+  return find_or_prepare_layout(spec, kind, cluster_file, directory, machine_count,
+                                !arguments.values.at("--abandon-disk").empty());
 }
 
 inline RunArchive create_or_resume_run(const Arguments& arguments, RunKind kind, const RunSpec& spec,

@@ -60,8 +60,16 @@ std::optional<JoinLaunch> JoinedLaunch::handle_absence(MachineIndex machine, con
   return member_.get_storage().load_join_request(plan_, machine);
 }
 
+void JoinedLaunch::send_progress_if_nearly_due() {
+  const Duration interval = plan_.setup.get_progress_interval();
+  if (interval > kMaxMachineHeartbeatInterval &&
+      get_monotonic_time() - progress_time_ >= interval - kMaxMachineHeartbeatInterval * 5 / 4)
+    send_progress();
+}
+
 void JoinedLaunch::send_progress() {
   const Timestamp now = get_monotonic_time();
+  progress_time_ = now;
   if (!member_.is_stopping()) running_time_ = now;
   bool has_watcher = false;
   for (auto& [channel_id, watcher] : agent_.watchers) {

@@ -32,6 +32,8 @@ class JoinedLaunch {
 
   // Sends each watcher what is new, now and then periodically.
   void send_progress();
+  // For a launcher's heartbeat. In a large cluster, the progress then shares a relay's packet with the replies.
+  void send_progress_if_nearly_due();
   // Stops the nodes. The launch expires when they have ended.
   void close_launch();
   // Whether it has not ended, and has a controller.
@@ -55,6 +57,7 @@ class JoinedLaunch {
   Timer progress_timer_;
   LaunchMember member_;
   Timestamp running_time_ = get_monotonic_time();  // When the launch last was running.
+  Timestamp progress_time_ = 0;
   bool is_closed_ = false;
 };
 

@@ -1,7 +1,6 @@
 #include "cluster/agent/launch_server.h"
 
 #include "base/log.h"
-#include "base/planted_bug.h"
 
 namespace lomond {
 
@@ -80,7 +79,9 @@ void LaunchServer::handle_heartbeat(ChannelId id) {
   Heartbeat reply{core_count_};
   for (const auto& [run_id, launch] : launches_) reply.load += launch.get_member().sum_planned_load();
   send_reply(id, reply);
-  if (watchers_.contains(id)) watchers_.at(id).heartbeat_time = get_monotonic_time();
+  if (!watchers_.contains(id)) return;
+  watchers_.at(id).heartbeat_time = get_monotonic_time();
+  if (JoinedLaunch* launch = find_launch(watchers_.at(id).run_id)) launch->send_progress_if_nearly_due();
 }
 
 void LaunchServer::join_launch(const JoinLaunch& request) {
@@ -137,7 +138,7 @@ void LaunchServer::close_launch(std::uint64_t run_id, LaunchNumber max_number) {
 
 void LaunchServer::handle_peer_request(ChannelId id, const PeerRequest& request) {
   JoinedLaunch* launch = find_launch(request.run_id);
-  if (launch != nullptr && (launch->get_plan().number == request.launch || is_bug_planted("mix_launches")))
+  if (launch != nullptr && launch->get_plan().number == request.launch)
     return launch->get_transport().handle_request(id, request);
   send_reply(id, LaunchAbsent{request.launch <= get_last_closed_launch(request.run_id)});
 }

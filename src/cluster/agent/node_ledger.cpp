@@ -1,5 +1,7 @@
 #include "cluster/agent/node_ledger.h"
 
+#include "base/planted_bug.h"
+
 namespace lomond {
 namespace {
 constexpr int kIntervalsPerCounterUpdate = 5;
@@ -82,7 +84,7 @@ void NodeLedger::record_status(Entry& entry, const NodeStatus& status) {
   // A restarted host repeats work, but what it has saved stays saved.
   if (status.progress >= node.progress && !node.health.is_done) {
     node.health.is_nearly_done = status.progress >= kNearlyDoneProgress;
-    node.health.is_done = status.is_done;
+    node.health.is_done = status.is_done || (node.health.is_nearly_done && is_bug_planted("finish_before_last_seal"));
     node.progress = status.progress;
     node.clock_progress = status.clock_progress;
     node.tape_time = status.tape_time;

@@ -28,29 +28,45 @@ bool are_enough_machines_present(const std::vector<MachineSpec>& machines, bool 
   return has_journal || std::ranges::count(machines, false, &MachineSpec::is_absent) >= kGroupSize;
 }
 
+Duration get_heartbeat_interval(Duration loss_timeout) {
+  return std::min(loss_timeout / kMinHeartbeatsPerTimeout, kMaxMachineHeartbeatInterval);
+}
+
 }  // namespace
 
-RemoteMachine::RemoteMachine(EventLoop& loop, const AgentRequest& first_request, Duration loss_timeout,
-                             Handlers handlers)
-    : first_request_(first_request),
-      handlers_(std::move(handlers)),
-      loss_timeout_(loss_timeout),
-      heartbeat_interval_(std::min(loss_timeout / kMinHeartbeatsPerTimeout, kMaxMachineHeartbeatInterval)),
-      heartbeat_timer_(loop, [this] { send_heartbeat(); }) {
-  schedule_heartbeat();
+RemoteCluster::RemoteCluster(EventLoop& loop, const SecretKey& secret, const ControlSettings& settings,
+                             Duration relay_timeout, Duration loss_timeout, std::vector<double> loads)
+    : loss_timeout_(loss_timeout),
+      router_(make_relay_router(loop, secret, settings, relay_timeout, std::move(loads))),
+      heartbeat_timer_(loop, [this] {
+        for (const auto& [index, machine] : machines_) machine->send_heartbeat();
+      }) {
+  heartbeat_timer_.schedule_periodic(get_heartbeat_interval(loss_timeout));
 }
 
 RemoteMachine::RemoteMachine(EventLoop& loop, const MachineSpec& spec, const SecretKey& secret,
                              const AgentRequest& first_request, Duration loss_timeout, Handlers handlers)
-    : RemoteMachine(loop, first_request, loss_timeout, std::move(handlers)) {
-  connection_ =
-      get_platform().get_transport().connect_to_agent(loop, resolve_machine(spec), secret, make_connection_handlers());
+    : first_request_(first_request),
+      handlers_(std::move(handlers)),
+      loss_timeout_(loss_timeout),
+      connection_(get_platform().get_transport().connect_to_agent(loop, resolve_machine(spec), secret,
+                                                                  make_connection_handlers())) {
+  heartbeat_timer_.emplace(loop, [this] { send_heartbeat(); }).schedule_periodic(get_heartbeat_interval(loss_timeout));
 }
 
-RemoteMachine::RemoteMachine(EventLoop& loop, RelayRouter& router, MachineIndex machine, Endpoint endpoint,
-                             const AgentRequest& first_request, Duration loss_timeout, Handlers handlers)
-    : RemoteMachine(loop, first_request, loss_timeout, std::move(handlers)) {
-  connection_ = router.connect_to_machine(machine, endpoint, make_connection_handlers());
+RemoteMachine::RemoteMachine(RemoteCluster& cluster, MachineIndex machine, Endpoint endpoint,
+                             const AgentRequest& first_request, Handlers handlers)
+    : first_request_(first_request),
+      handlers_(std::move(handlers)),
+      loss_timeout_(cluster.loss_timeout_),
+      connection_(cluster.router_.connect_to_machine(machine, endpoint, make_connection_handlers())),
+      cluster_(&cluster),
+      machine_(machine) {
+  cluster.machines_[machine] = this;
+}
+
+RemoteMachine::~RemoteMachine() {
+  if (cluster_ != nullptr) cluster_->machines_.erase(machine_);
 }
 
 AgentConnection::Handlers RemoteMachine::make_connection_handlers() {
@@ -60,11 +76,6 @@ AgentConnection::Handlers RemoteMachine::make_connection_handlers() {
     handlers_.on_connect();
   };
   return {handle_connection, [this](ByteSpan frame) { handle_frame(frame); }};
-}
-
-// All machines get theirs at the same times, so that those of a relay share a packet.
-void RemoteMachine::schedule_heartbeat() {
-  heartbeat_timer_.schedule_once(heartbeat_interval_ - get_monotonic_time() % heartbeat_interval_);
 }
 
 void RemoteMachine::send_request(const AgentRequest& request) {
@@ -83,10 +94,10 @@ void RemoteMachine::handle_frame(ByteSpan frame) {
 }
 
 void RemoteMachine::send_heartbeat() {
-  schedule_heartbeat();
+  const Duration interval = get_heartbeat_interval(loss_timeout_);
   send_request(Heartbeat{});
-  silence_ += heartbeat_interval_;
-  if (silence_ % loss_timeout_ >= heartbeat_interval_) return;
+  silence_ += interval;
+  if (silence_ % loss_timeout_ >= interval) return;
   connection_->reconnect();
   EventLoop::Callback(handlers_.on_loss)();
 }
@@ -106,7 +117,7 @@ void query_machines(const ClusterFile& cluster, const AgentRequest& request,
   raise_descriptor_limit();
   EventLoop loop;
   std::set<MachineIndex> answering_machines;
-  RelayRouter router = make_relay_router(loop, cluster.secret, {}, kQueryTimeout / 4);
+  RemoteCluster remote_cluster(loop, cluster.secret, {}, kQueryTimeout / 4, ControlTimeouts().get_loss_timeout());
   std::list<RemoteMachine> machines;
   for (MachineIndex machine = 0; machine < cluster.machines.size(); ++machine) {
     const std::optional<Endpoint> endpoint = find_agent(cluster.machines[machine]);
@@ -115,7 +126,7 @@ void query_machines(const ClusterFile& cluster, const AgentRequest& request,
       if (answering_machines.insert(machine).second) on_reply(machine, reply);
     };
     machines.emplace_back(
-        loop, router, machine, *endpoint, request, ControlTimeouts().get_loss_timeout(),
+        remote_cluster, machine, *endpoint, request,
         RemoteMachine::Handlers{
             .on_connect = [] {}, .on_refusal = [](const std::string&) {}, .on_loss = [] {}, .on_reply = handle_reply});
   }

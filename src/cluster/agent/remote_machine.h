@@ -5,6 +5,24 @@
 
 namespace lomond {
 
+class RemoteMachine;
+
+// What a command's connections to many machines share. It must outlive them.
+class RemoteCluster {
+ public:
+  // See RelayRouter::Options and RemoteMachine.
+  RemoteCluster(EventLoop& loop, const SecretKey& secret, const ControlSettings& settings, Duration relay_timeout,
+                Duration loss_timeout, std::vector<double> loads = {});
+
+ private:
+  friend class RemoteMachine;
+
+  const Duration loss_timeout_;
+  RelayRouter router_;
+  std::map<MachineIndex, RemoteMachine*> machines_;
+  Timer heartbeat_timer_;  // The heartbeats of one callback share a packet to each relay.
+};
+
 class RemoteMachine final : public Machine {
  public:
   struct Handlers {
@@ -20,9 +38,10 @@ class RemoteMachine final : public Machine {
   // the connection, and further connection attempts follow.
   RemoteMachine(EventLoop& loop, const MachineSpec& spec, const SecretKey& secret, const AgentRequest& first_request,
                 Duration loss_timeout, Handlers handlers);
-  // The same for one of many machines.
-  RemoteMachine(EventLoop& loop, RelayRouter& router, MachineIndex machine, Endpoint endpoint,
-                const AgentRequest& first_request, Duration loss_timeout, Handlers handlers);
+  // The same for one of many machines. Its on_loss must not destroy it.
+  RemoteMachine(RemoteCluster& cluster, MachineIndex machine, Endpoint endpoint, const AgentRequest& first_request,
+                Handlers handlers);
+  ~RemoteMachine() override;
 
   void handle_command(const MachineCommand& command) override { send_request(command); }
   void send_request(const AgentRequest& request);
@@ -31,19 +50,19 @@ class RemoteMachine final : public Machine {
   std::optional<Duration> get_silence() const { return has_answered_ ? std::optional(silence_) : std::nullopt; }
 
  private:
-  RemoteMachine(EventLoop& loop, const AgentRequest& first_request, Duration loss_timeout, Handlers handlers);
+  friend class RemoteCluster;
 
   AgentConnection::Handlers make_connection_handlers();
-  void schedule_heartbeat();
   void handle_frame(ByteSpan frame);
   void send_heartbeat();
 
   const AgentRequest& first_request_;
   Handlers handlers_;
   const Duration loss_timeout_;
-  const Duration heartbeat_interval_;
   std::unique_ptr<AgentConnection> connection_;
-  Timer heartbeat_timer_;
+  std::optional<Timer> heartbeat_timer_;  // Absent in a RemoteCluster.
+  RemoteCluster* cluster_ = nullptr;
+  MachineIndex machine_ = 0;
   Duration silence_ = 0;
   bool has_answered_ = false;
 };

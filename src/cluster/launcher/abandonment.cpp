@@ -18,12 +18,14 @@ std::optional<journal::ReplicaDirectory> scan_local_replica(const RunArchive& ar
 
 class ReplicaFileChecker {
  public:
-  ReplicaFileChecker(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement)
-      : archive_(archive) {
-    if (!setup.is_local) remote_journal_.emplace(archive, placement);
+  ReplicaFileChecker(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
+                     const ReplicaFileCheck& replacement)
+      : archive_(archive), replacement_(replacement) {
+    if (!setup.is_local && !replacement) remote_journal_.emplace(archive, placement);
   }
 
   journal::FileCheck check_replica(NodeIndex replica) {
+    if (replacement_) return replacement_(replica);
     if (remote_journal_)
       return std::get<journal::FileCheck>(
           remote_journal_->open_group(replica / kGroupSize)->query_replica(replica, journal::FileCheckRequest{}));
@@ -33,6 +35,7 @@ class ReplicaFileChecker {
 
  private:
   const RunArchive& archive_;
+  const ReplicaFileCheck& replacement_;
   std::optional<RemoteJournal> remote_journal_;
 };
 
@@ -40,7 +43,8 @@ class ReplicaFileChecker {
 
 std::set<NodeIndex> check_remaining_disks(const RunArchive& archive, const LaunchSetup& setup,
                                           const StoredPlacement& placement,
-                                          const std::set<NodeIndex>& abandoned_replicas) {
+                                          const std::set<NodeIndex>& abandoned_replicas,
+                                          const ReplicaFileCheck& check_files) {
   constexpr std::size_t kCheckThreadCount = 32;
   // An abandoned replica and its peer. A group with two abandoned ones is rebuilt in any case.
   std::vector<std::pair<NodeIndex, NodeIndex>> pairs;
@@ -50,7 +54,7 @@ std::set<NodeIndex> check_remaining_disks(const RunArchive& archive, const Launc
       pairs.insert(pairs.end(), {{replica, first_peer}, {replica, second_peer}});
   }
   if (pairs.empty()) return {};
-  ReplicaFileChecker checker(archive, setup, placement);
+  ReplicaFileChecker checker(archive, setup, placement, check_files);
   std::vector<journal::FileCheck> checks(pairs.size());
   run_in_parallel(pairs.size(), kCheckThreadCount,
                   [&](std::size_t index) { checks[index] = checker.check_replica(pairs[index].second); });
@@ -72,10 +76,10 @@ std::set<NodeIndex> check_remaining_disks(const RunArchive& archive, const Launc
 // A replica serves only after both peers have learned its incarnation. If one peer's files were those of an earlier
 // stop, the other's would therefore have other incarnations. One backup can hold two replicas of a machine.
 bool are_peers_complete(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
-                        NodeIndex replica) {
+                        NodeIndex replica, const ReplicaFileCheck& check_files) {
   const auto [first_peer, second_peer] = get_peers(replica);
   if (setup.are_colocated(placement.machines[first_peer], placement.machines[second_peer])) return false;
-  ReplicaFileChecker checker(archive, setup, placement);
+  ReplicaFileChecker checker(archive, setup, placement, check_files);
   std::set<std::string> incarnations;
   for (const NodeIndex peer : get_peers(replica)) {
     if (std::ranges::count(placement.unrecovered_replicas, peer) > 0) return false;

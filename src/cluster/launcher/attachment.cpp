@@ -1,5 +1,6 @@
 #include "cluster/launcher/attachment.h"
 
+#include "base/diagnostic.h"
 #include "base/hash.h"
 #include "cluster/agent/credentials.h"
 #include "cluster/agent/remote_machine.h"
@@ -145,10 +146,22 @@ void restore_directory(const Path& directory, const Path& cluster_file, const Se
   replace_file_durably(directory / kRunRecordFile, to_text(encode_run_record(record)));
 }
 
-}  // namespace
+struct LaunchSearch {
+  std::optional<ClusterLayout> layout;
+  bool has_found_launch = false;
+  bool has_majority = true;  // Of answers. Otherwise the machines that were late may have the launch.
+};
 
+// Asks the machines for the run in `directory`. If that holds none, it looks for a run of the same spec and tape whose
+// output directory had the same name, and restores run.bin and the placement.
+//
+// Returns no layout unless the run's launch still runs, or has finished without a launcher, with the same spec text and
+// machines. Otherwise it gives `spec` that launch's node counts.
+//
+// With present_count, that many machines have just answered another request. It then waits for most of that number, and
+// throws Error after the long timeout. It also throws if the machines list a launch and then fall silent.
 LaunchSearch find_running_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& directory,
-                                 std::optional<std::size_t> present_count) {
+                                 std::optional<std::size_t> present_count = std::nullopt) {
   std::error_code error;
   const bool has_run = std::filesystem::exists(directory / kRunRecordFile, error);
   if (!has_run && std::filesystem::exists(directory, error) && !std::filesystem::is_empty(directory, error)) return {};
@@ -199,6 +212,42 @@ LaunchSearch find_running_layout(RunSpec& spec, RunKind kind, const Path& cluste
               ClusterLayout{
                   cluster, plan.setup.topology, plan.planned_machines, plan.number, tape, {}, plan.setup.settings},
           .has_found_launch = true};
+}
+
+}  // namespace
+
+ClusterLayout find_or_prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& directory,
+                                     std::size_t machine_count, bool abandons_disk) {
+  RunSpec running_spec = spec;
+  LaunchSearch search;
+  // This also restores a missing output directory.
+  if (!cluster_file.empty()) search = find_running_layout(running_spec, kind, cluster_file, directory);
+  std::optional<ClusterLayout> new_layout;
+  RunSpec new_spec = spec;
+  // A new layout waits for late machines, and those may have the launch.
+  if (!search.has_majority) {
+    try {
+      new_layout = prepare_layout(new_spec, kind, cluster_file, directory, machine_count);
+    } catch (const Error&) {
+      // An attachment needs less than a new launch, for example no tape.
+      search = find_running_layout(running_spec, kind, cluster_file, directory);
+      if (!search.has_found_launch) throw;
+    }
+  }
+  if (new_layout) {
+    const std::size_t present_count = std::ranges::count(new_layout->cluster.machines, false, &MachineSpec::is_absent);
+    if (present_count > 0) search = find_running_layout(running_spec, kind, cluster_file, directory, present_count);
+  }
+  if (abandons_disk && !std::filesystem::exists(directory / kRunRecordFile))
+    throw InputError("--abandon-disk applies only to a run that is resumed, and {} holds none", directory.string());
+  if (new_layout && !search.has_found_launch) {
+    spec = std::move(new_spec);
+    return *new_layout;
+  }
+  if (!search.layout || abandons_disk) return prepare_layout(spec, kind, cluster_file, directory, machine_count);
+  spec = std::move(running_spec);
+  print_diagnostic("Attaching to the run, which has continued on the cluster.\n");
+  return *search.layout;
 }
 
 }  // namespace lomond

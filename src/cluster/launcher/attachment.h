@@ -5,21 +5,9 @@
 
 namespace lomond {
 
-struct LaunchSearch {
-  std::optional<ClusterLayout> layout;
-  bool has_found_launch = false;
-  bool has_majority = true;  // Of answers. Otherwise the machines that were late may have the launch.
-};
-
-// Asks the machines for the run in `directory`. If that holds none, it looks for a run of the same spec and tape whose
-// output directory had the same name, and restores run.bin and the placement.
-//
-// Returns no layout unless the run's launch still runs, or has finished without a launcher, with the same spec text and
-// machines. Otherwise it gives `spec` that launch's node counts.
-//
-// With present_count, that many machines have just answered another request. It then waits for most of that number, and
-// throws Error after the long timeout. It also throws if the machines list a launch and then fall silent.
-LaunchSearch find_running_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& directory,
-                                 std::optional<std::size_t> present_count = std::nullopt);
+// Returns the layout of the run's launch if that still runs, or has finished without a launcher, and otherwise the
+// result of prepare_layout. Completes spec.cluster. It also restores a missing output directory from such a launch.
+ClusterLayout find_or_prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& directory,
+                                     std::size_t machine_count, bool abandons_disk);
 
 }  // namespace lomond

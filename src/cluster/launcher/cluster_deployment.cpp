@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "base/log.h"
+#include "base/planted_bug.h"
 #include "cluster/agent/platform.h"
 #include "cluster/agent/remote_machine.h"
 #include "cluster/controller/first_configuration.h"
@@ -120,8 +121,7 @@ class ClusterDeployment final : public Deployment {
             },
         .on_loss = [] {},
         .on_reply = [this, machine](const AgentReply& reply) { handle_reply(machine, reply); }};
-    state.connection.emplace(arguments_.loop, router_, machine, plan_.agents[machine], watch_request_,
-                             get_timeouts().get_loss_timeout(), std::move(handlers));
+    state.connection.emplace(cluster_, machine, plan_.agents[machine], watch_request_, std::move(handlers));
   }
 
   // The machine may have restarted, or the previous connection may have lost the join request.
@@ -134,6 +134,10 @@ class ClusterDeployment final : public Deployment {
 
   void handle_reply(MachineIndex machine, const AgentReply& reply) {
     if (const auto* stored = std::get_if<StoredLaunch>(&reply)) query_.answers[machine] = *stored;
+    if (const auto* state = std::get_if<LaunchState>(&reply); state != nullptr && state->plan.number == plan_.number) {
+      adopt_configuration(state->configuration);
+      connect_new_machines();
+    }
     const auto* progress = std::get_if<MachineProgress>(&reply);
     if (progress == nullptr || plan_.number == 0) return;
     is_superseded_ |= progress->launch > plan_.number;
@@ -142,6 +146,12 @@ class ClusterDeployment final : public Deployment {
     if (progress->controller_silence < get_timeouts().get_suspicion_timeout()) controller_silence_ = 0;
     handle_progress(machine, *progress);
     connect_new_machines();
+    // Only voters send configurations, and all of them may have been added while this launcher was cut off.
+    if (progress->controller >= machines_.size() && get_monotonic_time() >= next_fetch_time_ &&
+        !is_bug_planted("ignore_unknown_controller")) {
+      next_fetch_time_ = get_monotonic_time() + get_timeouts().get_suspicion_timeout();
+      send_request(machine, FetchLaunch{get_plan().record.run_id});
+    }
   }
 
   bool has_refused(MachineIndex machine) const { return !machines_[machine].refusal.empty(); }
@@ -199,7 +209,8 @@ class ClusterDeployment final : public Deployment {
     require_replicas();
     if (request_.stored)
       request_.damaged_replicas =
-          check_remaining_disks(arguments_.archive, plan_.setup, *request_.stored, request_.abandoned_replicas);
+          check_remaining_disks(arguments_.archive, plan_.setup, *request_.stored, request_.abandoned_replicas,
+                                arguments_.layout.check_replica_files);
     plan_.number = request_.launch;
     join_request_ = compress_request(make_join_request(plan_, 0, arguments_.archive.get_directory()));
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
@@ -218,7 +229,8 @@ class ClusterDeployment final : public Deployment {
     };
     const auto is_dispensable = [&](NodeIndex replica) {
       return !has_refused(request_.stored->machines[replica]) && std::ranges::none_of(get_peers(replica), is_absent) &&
-             are_peers_complete(arguments_.archive, plan_.setup, *request_.stored, replica);
+             are_peers_complete(arguments_.archive, plan_.setup, *request_.stored, replica,
+                                arguments_.layout.check_replica_files);
     };
     if (std::ranges::all_of(missing_replicas, is_dispensable))
       request_.abandoned_replicas.insert(missing_replicas.begin(), missing_replicas.end());
@@ -379,9 +391,13 @@ class ClusterDeployment final : public Deployment {
   }
 
   AgentRequest watch_request_;
-  // Its timeout exceeds the interval of the heartbeats, because only those are certain to get a reply.
-  RelayRouter router_ = make_relay_router(arguments_.loop, arguments_.layout.cluster.secret, plan_.setup.settings,
-                                          get_timeouts().get_suspicion_timeout(), plan_.sum_planned_loads());
+  // The relays' timeout exceeds the interval of the heartbeats, because only those are certain to get a reply.
+  RemoteCluster cluster_{arguments_.loop,
+                         arguments_.layout.cluster.secret,
+                         plan_.setup.settings,
+                         get_timeouts().get_suspicion_timeout(),
+                         get_timeouts().get_loss_timeout(),
+                         plan_.sum_planned_loads()};
   std::deque<MachineState> machines_;
   PlacementQuery query_ = make_query();
   bool has_announced_wait_ = false;
@@ -393,6 +409,7 @@ class ClusterDeployment final : public Deployment {
   Duration join_timeout_ = get_timeouts().get_long_timeout();
   Timestamp check_time_ = step_time_;
   Duration controller_silence_ = 0;  // For how long no machine has reported a controller. A pause does not count.
+  Timestamp next_fetch_time_ = 0;
   int failed_launch_count_ = 0;
   bool is_relaunch_ = false;
   bool is_superseded_ = false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/controller/control_timeouts.h"
+#include "cluster/launcher/abandonment.h"
 #include "cluster/placement/load_model.h"
 #include "cluster/placement/placement.h"
 #include "spec/tape_identity.h"
@@ -25,6 +26,7 @@ struct ClusterLayout {
 
   std::optional<StrategyBatch> batch;  // Unset if the launch has all strategies.
   ControlSettings settings;
+  ReplicaFileCheck check_replica_files;
 };
 
 // Sets previous_step_count of the strategies that the run in previous_directory has. A damaged run sets none.

@@ -2,8 +2,6 @@
 
 #include <set>
 
-#include "base/planted_bug.h"
-
 namespace lomond {
 namespace {
 
@@ -196,8 +194,7 @@ class RelayRouter::Route final : public AgentConnection {
       return;
     }
     if (is_awaiting_ || !is_connected()) wait_time_ += interval;
-    if ((circuit_->has_failed() || wait_time_ > router_.options_.timeout) && !is_bug_planted("depend_on_relay"))
-      connect_directly();
+    if (circuit_->has_failed() || wait_time_ > router_.options_.timeout) connect_directly();
   }
 
   bool is_new() const { return !direct_ && !circuit_; }

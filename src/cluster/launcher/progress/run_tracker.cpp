@@ -156,8 +156,11 @@ void RunTracker::update_status(RunStatus& status) const {
   status.controller.clear();
   Timestamp controller_time = now_ - plan_.setup.timeouts.get_suspicion_timeout();
   for (const auto& [index, machine] : machines_) {
-    std::ranges::copy(machine.broken_links, std::back_inserter(snapshot.broken_links));
-    if (machine.controller_time <= controller_time || configuration_.version == 0) continue;
+    // A machine can know added machines before the launcher does.
+    const auto is_known = [this](MachineIndex other) { return other < configuration_.machines.size(); };
+    std::ranges::copy_if(machine.broken_links, std::back_inserter(snapshot.broken_links), is_known,
+                         &BrokenLink::client);
+    if (machine.controller_time <= controller_time || !is_known(machine.controller)) continue;
     controller_time = machine.controller_time;
     status.controller = plan_.setup.machines[machine.controller].name;
   }
