@@ -37,6 +37,8 @@ std::optional<std::string> read_file_signature(const Path& path) {
   return signature;
 }
 
+bool has_hidden_name(const Path& path) { return path.filename().native().starts_with('.'); }
+
 bool asks_for_location(std::string_view code) {
   constexpr std::array kPythonNames{"__file__", "__path__",  "__spec__", "__loader__", "co_filename",
                                     "inspect",  "resources", "pkgutil",  "sys.path[",  "argv"};
@@ -178,16 +180,32 @@ class BuildCollector {
   }
 
   bool is_near_code(const Path& path) const {
-    const bool is_hidden = path.filename().native().starts_with('.');
     return std::ranges::any_of(near_directories_, [&](const Path& directory) { return is_within(path, directory); }) &&
-           !is_in_hidden_directory(path) && (!is_hidden || code_directories_.contains(path.parent_path()));
+           !is_in_hidden_directory(path) && (!has_hidden_name(path) || code_directories_.contains(path.parent_path()));
   }
 
-  // A bundle contains the snapshot. Credentials are usually hidden, or readable only by their owner.
+  // Whether the modes of the file, or of a directory above it that has no code, admit fewer readers than the entry's.
+  bool is_restricted(const Path& path) const {
+    using enum std::filesystem::perms;
+    const auto readers = std::filesystem::status(archive_.entry_path).permissions() & (group_read | others_read);
+    for (Path part = path; !is_within(archive_.entry_path, part); part = part.parent_path()) {
+      if ((std::filesystem::status(part).permissions() & readers) != readers) return true;
+    }
+    return false;
+  }
+
+  // A bundle contains the snapshot. Credentials are usually hidden, or have a restrictive mode.
   bool is_secret(const Path& path) const {
     using enum std::filesystem::perms;
+    if (archive_.is_location_dependent && is_near_code(path)) return false;
+    if (is_restricted(path) || has_hidden_name(path)) return true;
     const bool is_private = (std::filesystem::status(path).permissions() & (group_read | others_read)) == none;
-    return !is_near_code(path) && (is_private || is_in_hidden_directory(path) || path.filename().native()[0] == '.');
+    if (relative_paths_.contains(path) || is_near_code(path)) return is_private && is_in_hidden_directory(path);
+    const auto is_hidden_link = [&](const Path& link) {
+      return (has_hidden_name(link) || is_in_hidden_directory(link)) && has_path(link) &&
+             is_within(path, std::filesystem::canonical(link));
+    };
+    return is_private || is_in_hidden_directory(path) || std::ranges::any_of(list_paths_of(kLink), is_hidden_link);
   }
 
   bool is_listed_by_import(const Path& directory) const {
@@ -199,7 +217,8 @@ class BuildCollector {
   void add_external_path(const Path& path) {
     const bool is_reachable = archive_.is_location_dependent || relative_paths_.contains(path);
     const auto is_ancestor = [&](const Path& other) { return is_within(path, other); };
-    const bool is_private = is_in_hidden_directory(path) && std::ranges::none_of(code_directories_, is_ancestor);
+    const bool is_private = is_in_hidden_directory(path) && std::ranges::none_of(code_directories_, is_ancestor) &&
+                            !(relative_paths_.contains(path) && has_regular_file(path));
     if (is_reachable && !is_private && !archive_.has_file_within(path) &&
         std::ranges::none_of(archive_.external_paths, is_ancestor))
       archive_.external_paths.insert(path);
@@ -225,9 +244,11 @@ class BuildCollector {
       if (path.native().ends_with("-wal")) {  // It is valid only together with its database, which precedes it.
         const bool has_database = contents_.contains(path.native().substr(0, path.native().size() - 4));
         has_database ? void(add_file(path)) : omitted_paths.push_back(path);
+      } else if (is_secret(path)) {
+        omitted_paths.push_back(path);
       } else if (is_near(path) && size <= kMaxDataFileSize && has_space_for(path)) {
         add_file(path);
-      } else if (size <= kMaxAbsoluteFileSize && has_space_for(path) && !outputs.contains(path) && !is_secret(path)) {
+      } else if (size <= kMaxAbsoluteFileSize && has_space_for(path) && !outputs.contains(path)) {
         add_file(*absolute_files_.insert(path).first);
       } else {
         omitted_paths.push_back(path);

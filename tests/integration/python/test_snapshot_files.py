@@ -104,6 +104,38 @@ def test_database_at_an_absolute_path_is_private(tmp_path, small_tape, name, jou
     replay_without_originals(run)
 
 
+@pytest.mark.parametrize("name, mode", [
+    ("keys/token", 0o600), ("keys/token", 0o640), (".keys/token", 0o644), ("keys/.token", 0o644),
+    ("vault/token", 0o644), ("home/keys/token", 0o600), ("home/a/.env", 0o644)])
+def test_secret_at_an_absolute_path_stays_outside_the_snapshot(tmp_path, small_tape, name, mode):
+    (tmp_path / "vault").mkdir(0o700)
+    write_files(tmp_path, {name: "password"})
+    (tmp_path / name).chmod(mode)
+    check_secret_is_omitted(tmp_path, small_tape, tmp_path / name)
+
+
+@pytest.mark.parametrize("name, mode", [("token", 0o600), (".env", 0o644), (".ssh/key", 0o600)])
+def test_secret_at_a_relative_path_stays_outside_the_snapshot(tmp_path, small_tape, name, mode):
+    write_files(tmp_path, {name: "password"})
+    (tmp_path / name).chmod(mode)
+    check_secret_is_omitted(tmp_path, small_tape, name)
+
+
+@pytest.mark.parametrize("target, name", [("dotfiles/token", ".netrc"), ("dotfiles", ".aws/token")])
+def test_secret_behind_a_hidden_link_stays_outside_the_snapshot(tmp_path, small_tape, target, name):
+    write_files(tmp_path, {"dotfiles/token": "password"})
+    (tmp_path / name.split("/")[0]).symlink_to(target)
+    check_secret_is_omitted(tmp_path, small_tape, tmp_path / name)
+
+
+def check_secret_is_omitted(directory, tape, path):
+    write_files(directory, {"home/a/subject.py": make_script(f"X = len(open('{path}').read())", "X")})
+    (directory / "home/a/subject.py").chmod(0o644)
+    run = run_spec(directory, tape, SPEC, cwd=directory)
+    assert read_signals(run) == {"a": 8} and read_verdicts(run) == IDENTICAL
+    assert not [path for path in run.rglob("*") if path.is_file() and b"password" in path.read_bytes()]
+
+
 @pytest.mark.parametrize("name, mode", [("keys/token", 0o600), (".keys/token", 0o644), ("keys/.token", 0o644)])
 def test_distant_secret_stays_outside_the_snapshot(tmp_path, small_tape, name, mode):
     write_files(tmp_path, {name: "password"})
