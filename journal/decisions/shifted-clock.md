@@ -33,6 +33,9 @@ meets files from its future. A `stat` of an older data file by name still ends t
 Any other system call ends the shift. If the clock has been read, or is read later, the process kills itself before that call runs. An exception, a crash or a timeout after a read does the same.
 The host starts one more process, which waits for the original session's header and one more second, and has the real clock. That counts as no failure.
 
+The destructor has the real clock, but a thread of the strategy keeps the shift until it makes an unlisted call. At first it lost the shift there too, and a periodic thread that the destructor joins
+then slept for 400 days, which cost each run a `callback_timeout`.
+
 An unlisted system call thus costs one restart, and there is no list of library functions.
 
 ## Costs
@@ -48,4 +51,6 @@ An unlisted system call thus costs one restart, and there is no list of library 
 ## Not built
 
 - The shift across `fork` and `execve`. A connection can never have it, because the peer has the real time.
+- The main thread's destructor or `atexit` handler still waits for `callback_timeout` if it sleeps until a system time that a callback has computed. No verdict changes.
+- The age of a directory, of the script, or of a file by `fstat` is 400 days greater in a replay, so an output that depends on it gives `strategy`.
 - Code that decodes the kernel's `[vvar]` page itself reads the real time.

@@ -118,14 +118,17 @@ bool start_dispatch() {
 
 void stop_dispatch() { call_kernel(SYS_prctl, {PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF}); }
 
-// Whether the calling thread runs code of the strategy that can affect an output. The destructor follows the last one.
-bool is_in_compared_code() {
-  if (thread_role == ThreadRole::kLomond) return false;
+// The destructor follows the last output.
+bool has_destructor_started() {
   const CallId call = shift_monitor->current_call.load(std::memory_order_relaxed);
-  if (call != CallMonitor::kNoCall)
-    return get_call_kind(call) != CallKind::kDestructor &&
-           (thread_role == ThreadRole::kHelper || is_dispatching_system_calls);
-  return thread_role == ThreadRole::kHelper && get_call_kind(shift_monitor->last_call) != CallKind::kDestructor;
+  return get_call_kind(call != CallMonitor::kNoCall ? call : CallId{shift_monitor->last_call}) == CallKind::kDestructor;
+}
+
+// A helper keeps the shift while the destructor waits for it, because a deadline that it holds would be 400 days away.
+bool has_shifted_clock() {
+  if (thread_role != ThreadRole::kMain) return thread_role == ThreadRole::kHelper;
+  return shift_monitor->current_call.load(std::memory_order_relaxed) != CallMonitor::kNoCall &&
+         !has_destructor_started() && is_dispatching_system_calls;
 }
 
 [[noreturn]] void exit_for_real_clock() {
@@ -137,12 +140,17 @@ bool is_in_compared_code() {
 
 // It and shift_time each store their flag before they load the other's, so one of two racing threads exits.
 void end_clock_shift() {
-  has_only_independent_calls = false;
-  exit_if_clock_was_shifted();
+  if (has_destructor_started()) {
+    thread_role = ThreadRole::kLomond;
+  } else {
+    has_only_independent_calls = false;
+    exit_if_clock_was_shifted();
+  }
   stop_dispatch();
 }
 
 void shift_time(auto& seconds) {
+  if (!has_only_independent_calls && has_destructor_started()) return;
   shift_monitor->has_read_shifted_clock = 1;
   // The successor starts in a later second than the original session.
   if (!has_only_independent_calls) exit_for_real_clock();
@@ -158,7 +166,7 @@ bool is_system_clock(greg_t clock) {
 template <long kNumber>
 long read_clock(greg_t first, greg_t second) {
   long result = call_kernel(kNumber, {first, second});
-  if (result < 0 || !is_in_compared_code()) return result;
+  if (result < 0 || !has_shifted_clock()) return result;
   if (kNumber == SYS_clock_gettime && is_system_clock(first)) shift_time(std::bit_cast<timespec*>(second)->tv_sec);
   if (kNumber == SYS_time) shift_time(result);
   if (kNumber != SYS_clock_gettime && first != 0) shift_time(*std::bit_cast<std::time_t*>(first));
@@ -277,7 +285,7 @@ std::optional<long> execute_shifted_call(long number, const SystemCallArguments&
 
 void handle_system_call(int, siginfo_t* information, void* context) {
   greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
-  if (!is_in_compared_code()) {
+  if (!has_shifted_clock()) {
     thread_role == ThreadRole::kMain ? void(is_dispatching_system_calls = false) : stop_dispatch();
   } else {
     const SystemCallArguments arguments{registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
@@ -360,7 +368,7 @@ void exit_if_clock_was_shifted() {
 // The C library blocks all signals while it starts a thread. A thread that starts in another way ends the shift.
 int create_thread(pthread_t* thread, const pthread_attr_t* attributes, void* (*start)(void*), void* argument) {
   const auto create = LOMOND_NEXT_DEFINITION(pthread_create);
-  if (!has_only_independent_calls || !is_in_compared_code()) return create(thread, attributes, start, argument);
+  if (!has_only_independent_calls || !has_shifted_clock()) return create(thread, attributes, start, argument);
   // Attributes can block SIGSYS in the new thread.
   if (sigset_t mask; attributes != nullptr && pthread_attr_getsigmask_np(attributes, &mask) == 0) {
     end_clock_shift();

@@ -98,6 +98,19 @@ def test_all_readings_of_the_clock_agree(tmp_path, small_tape):
     assert read_signals(run) == dict.fromkeys(sources, 1) and read_verdicts(run) == dict.fromkeys(sources, IDENTICAL)
 
 
+def test_thread_reaches_its_deadline_after_the_session(tmp_path, small_tape):
+    source = """import threading, time
+def write_after_session():
+    while True:
+        deadline = time.time() + 0.01
+        threading.main_thread().join(0.01)
+        time.sleep(max(0, deadline - time.time()))
+        if not threading.main_thread().is_alive(): return open('flushed', 'w').close()
+threading.Thread(target=write_after_session).start()"""
+    run = run_sources(tmp_path, small_tape, {"a": source})
+    assert read_verdicts(run) == {"a": IDENTICAL} and len(list(run.glob("work/*/a/**/flushed"))) == 3
+
+
 def test_file_from_the_future_keeps_its_time(tmp_path, small_tape):
     write_files(tmp_path, {"a/model": ""})
     os.utime(tmp_path / "a/model", (2**32, 2**32))

@@ -18,7 +18,7 @@ const VERDICT_ADVICE = {
   environment: "The verdict environment means reproducible, not harmless: a strategy that mishandles a race gets it too.",
 };
 const MAX_LISTED_MEASURE_COUNT = 4;
-const NONDETERMINISM_ADVICE = "Look for the system clock, unseeded random numbers, uninitialized memory, files or threads.";
+const NONDETERMINISM_ADVICE = "Look for the system clock, unseeded random numbers, uninitialized memory, files or threads. A replay's system clock can be 400 days ahead, also against the times of files.";
 const HALT_ADVICE = {
   nondeterminism: NONDETERMINISM_ADVICE,
   worker_failure: "The strategy's own threads or a lack of memory on the machine can cause this. See the host's file in logs/.",
