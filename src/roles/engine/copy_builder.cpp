@@ -1,6 +1,7 @@
 #include "roles/engine/copy_builder.h"
 
 #include "base/counters.h"
+#include "base/parallel.h"
 #include "feed/storage/book_restore.h"
 #include "feed/storage/chunk_tasks.h"
 #include "io/scheduler/bulk_pacer.h"
@@ -24,7 +25,6 @@ void CopyBuilder::set_target(const Target& target) {
 
 void CopyBuilder::restore_instruments() {
   set_thread_class(ThreadClass::kBulk);
-  std::unique_ptr<JournalStore> store;
   for (std::unique_lock lock(mutex_);;) {
     restore_needed_.wait(lock, [this] { return (target_.locates & ~started_locates_).any(); });
     const LocateSet locates = target_.locates & ~started_locates_;
@@ -36,9 +36,9 @@ void CopyBuilder::restore_instruments() {
     for (std::size_t locate = 0; locate < locates.size(); ++locate) {
       if (locates[locate]) group.books.add_instrument(static_cast<Locate>(locate));
     }
-    if (!store) store = directory_.open_journal();
-    restore_books(*store, catalog, group.next_slice, group.books.get_selection(), get_bulk_thread_count(),
-                  std::bind_front(&InstrumentBooks::apply_chunk, &group.books));
+    // The connections end with the restore, or the feed's replicas would have some to every gateway.
+    restore_books(*directory_.open_journal(), catalog, group.next_slice, group.books.get_selection(),
+                  get_bulk_thread_count(), std::bind_front(&InstrumentBooks::apply_chunk, &group.books));
     get_counter("instrument_copies") += locates.count();
 
     lock.lock();
@@ -49,6 +49,7 @@ void CopyBuilder::restore_instruments() {
 
 void CopyBuilder::build_slices() {
   set_thread_class(ThreadClass::kBulk);
+  const ThreadPoolScope thread_pool;
   for (;;) {
     std::unique_lock lock(mutex_);
     Group* group = nullptr;

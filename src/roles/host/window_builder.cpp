@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "base/counters.h"
+#include "base/parallel.h"
 #include "base/planted_bug.h"
 #include "book/selection_union.h"
 #include "io/scheduler/bulk_pacer.h"
@@ -66,6 +67,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   }
 
   void run_shard(std::size_t shard_index, SliceIndex first_slice) {
+    const ThreadPoolScope thread_pool;
     const auto store = config_.context.get_directory().open_journal();
     while (first_slice != kNoSlice) first_slice = build_slices(*store, shard_index, first_slice);
   }
