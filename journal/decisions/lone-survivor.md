@@ -50,6 +50,10 @@ new one has subscribed. Its machine drops those addresses before the new replica
 Beside a survivor, a wrong suspicion now costs what the exclusion of the two machines costs anyway, plus some replays. So in virtual time there is no wait. Without a survivor, sessions start from their first event, and on the wall clock
 the sessions of lost writers halt for good. Both still wait two `failure_timeout`s.
 
+## On separate machines
+
+**The questions:** what do the loss of one machine, a tenth, a zone and a third cost now, how long do sessions elsewhere stall, how long until three copies exist, and does a run survive the replacement of every worker?
+
 ## Not built
 
 - A follower that checks the survivor against what it has read. It would spare the replays of living writers their restart.

@@ -180,9 +180,9 @@ class ClusterDeployment final : public Deployment {
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
       if (query_.answers[machine] || has_refused(machine)) continue;
       const MachineSpec& spec = plan_.setup.machines[machine];
+      // It has been silent for longer than a controller would have waited.
+      if (is_relaunch_ && !is_answering(machine) && can_recompute() && query_.has_survivors_with_files()) continue;
       if (get_step_duration() < (spec.is_absent ? 0 : get_timeouts().get_silence_timeout())) return false;
-      // The missing machines have been silent for longer than a controller would have waited.
-      if (is_relaunch_ && can_recompute() && query_.has_survivors_with_files()) continue;
       const Duration timeout = can_recompute() ? get_timeouts().get_loss_timeout() : get_timeouts().get_long_timeout();
       if (!is_required(machine, placement) || get_step_duration() >= timeout) continue;
       if (!std::exchange(has_announced_wait_, true))
@@ -333,7 +333,8 @@ class ClusterDeployment final : public Deployment {
     // Without the voters, nobody moves the sessions of lost machines. A restart changes no result in virtual time.
     const bool is_urgent = plan_.setup.can_recompute() &&
                            !get_configuration().is_quorum(std::bind_front(&ClusterDeployment::is_answering, this));
-    const Duration timeout = std::max(is_urgent ? 0 : get_timeouts().failure, 2 * get_timeouts().get_silence_timeout());
+    const Duration timeout = is_urgent ? get_timeouts().get_silence_timeout()
+                                       : std::max(get_timeouts().failure, 2 * get_timeouts().get_silence_timeout());
     if (get_configuration().phase != RunPhase::kRunning || controller_silence_ < timeout) return;
     // With fewer, it may be the launcher that is cut off.
     std::size_t answering_count = 0;
