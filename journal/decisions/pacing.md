@@ -35,6 +35,7 @@ The controller publishes one number: the position from which a session is *ahead
 | Pace by estimated remaining steps | Rejected without code: the estimate is at its worst on the news night, and a paced session's measured time feeds back into it |
 | Pace all bulk work while the machine has commits | Rejected without code: it would slow a run whose slowest host is bound by its books |
 | **Pace the books that are ahead or prefetched**, from one budget per machine | Built |
+| The same on every machine | In fffd91f. On 7 namespace machines, a news night without orders took 23.5 and 16.1 s instead of 17.4 and 11.9: hosts that would have news later could not build up a lead. Only the groups of slow sessions that wait for commits are paced now, and that night takes as long as without pacing |
 | **One peer for rounds that are ahead** | Built. [stream-extents](stream-extents.md) had asked for it |
 | **Sessions far ahead of one that sets the pace compute during its next round** | Built. Without that condition, six equally busy sessions of a simulation needed 1.4 times the messages that its test allows |
 | **Averages over a fifth of the run so far, and the follower's work in the prediction** | Built |

@@ -23,7 +23,7 @@ struct SessionRecord {
   CounterTotals counters;
   HopLatencies hop_latencies;
   std::size_t machine_count = 1;
-  std::vector<std::string> peer_machines;  // The others of the last journal group that has a replica on `machine`.
+  std::vector<std::string> peer_machines;  // The others of its journal group.
 };
 
 struct MachineRecord {

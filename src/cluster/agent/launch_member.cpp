@@ -23,8 +23,8 @@ LaunchMember::LaunchMember(EventLoop& loop, LaunchPlan& plan, MachineIndex machi
                         [this] {
                           update_dependencies();
                           disconnect_isolated_clients();
-                          pace_meter_.update_table(runner_->get_node_table().pacing, peer_.get_ahead_position(),
-                                                   core_count_, get_platform().read_usage().busy, get_monotonic_time());
+                          pace_meter_.update_table(runner_->get_node_table().pacing, peer_.get_pace(), core_count_,
+                                                   get_platform().read_usage().busy, get_monotonic_time());
                         }),
       placement_retry_timer_(loop, [this] { save_placement(peer_.get_configuration()); }) {
   peer_timer_.schedule_once(0);

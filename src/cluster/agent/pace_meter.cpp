@@ -32,15 +32,15 @@ std::optional<double> PaceMeter::find_slowest_position(Timestamp now) {
   return slowest;
 }
 
-void PaceMeter::update_table(PacingTable& table, double ahead_position, double core_count, Duration busy_time,
+void PaceMeter::update_table(PacingTable& table, MachinePace pace, double core_count, Duration busy_time,
                              Timestamp now) {
   const auto interval = static_cast<double>(std::max<Duration>(now - std::exchange(update_time_, now), 1));
   const Duration paced_time = table.paced_cpu_time;
   const double busy_cores = static_cast<double>(busy_time - std::exchange(busy_time_, busy_time)) / interval;
   const double paced_cores = static_cast<double>(paced_time - std::exchange(paced_cpu_time_, paced_time)) / interval;
   // A larger machine reserves cores for the steps instead.
-  const bool is_pacing = ahead_position > 0 && core_count <= kStepStages.size();
-  table.ahead_position = ahead_position;
+  const bool is_pacing = pace.must_pace_books && core_count <= kStepStages.size();
+  table.ahead_position = pace.ahead_position;
   table.paced_core_count = is_pacing ? compute_paced_core_count(core_count, busy_cores, paced_cores) : 0;
 }
 

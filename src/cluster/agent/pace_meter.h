@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "cluster/controller/peer_messages.h"
 #include "cluster/supervisor/control_messages.h"
 #include "io/scheduler/bulk_pacer.h"
 
@@ -14,8 +15,8 @@ class PaceMeter {
   void add_status(NodeIndex host, const std::vector<SessionMode>& modes, const NodeStatus& status, Timestamp now);
   // Omits the sessions that stand still, because one that is suspended or hung would put all others ahead.
   std::optional<double> find_slowest_position(Timestamp now);
-  // ahead_position is the controller's, or 0. busy_time is the total of all cores. Call it a few times a second.
-  void update_table(PacingTable& table, double ahead_position, double core_count, Duration busy_time, Timestamp now);
+  // busy_time is the total of all cores. Call it a few times a second.
+  void update_table(PacingTable& table, MachinePace pace, double core_count, Duration busy_time, Timestamp now);
 
  private:
   struct Position {

@@ -24,7 +24,7 @@ struct MachineModel {
   double core_count = 1;
   double round_count = 0;  // Its sessions share the rounds of the one with the most steps.
   double quorum_latency = 0;
-  std::vector<MachineIndex> peers;  // The others of the group to which its sessions write.
+  std::vector<MachineIndex> peers;
   double probe_time = 1;
   double unmeasured_load = 0;  // The planned load per core of its other nodes.
   bool is_critical = false;
@@ -37,16 +37,11 @@ double get_work(const SessionLoad& load) { return load.cpu_time + kStepOverhead 
 std::vector<MachineModel> model_machines(const ConfigurationDraft& draft, const LoadHistory& history) {
   std::vector<MachineModel> models(draft.machines.size());
   const std::vector<double> latencies = history.list_quorum_latencies();
+  std::vector<std::vector<MachineIndex>> peer_machines = draft.list_peer_machines(draft.setup);
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
     const MachineIndex machine = draft.nodes[index].machine;
     if (machine == kNoMachine) continue;
     MachineModel& model = models[machine];
-    if (draft.is_replica(index)) {
-      model.peers.clear();
-      for (const NodeIndex peer : get_peers(index)) {
-        if (draft.nodes[peer].machine != kNoMachine) model.peers.push_back(draft.nodes[peer].machine);
-      }
-    }
     if (!can_hand_over(draft, index)) {
       if (!draft.get_health(index).is_done) model.unmeasured_load += draft.get_spec(index).load;
       continue;
@@ -65,6 +60,7 @@ std::vector<MachineModel> model_machines(const ConfigurationDraft& draft, const 
     const MachineHealth& health = draft.view.machines[machine].health;
     MachineModel& model = models[machine];
     model.core_count = draft.setup.machines[machine].core_count;
+    model.peers = std::move(peer_machines[machine]);
     model.quorum_latency = latencies.at(machine);
     model.probe_time = static_cast<double>(health.load.probe_time);
     for (const auto& [host, load] : model.sessions) {

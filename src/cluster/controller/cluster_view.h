@@ -18,6 +18,7 @@ struct MachineView {
   // After an outage, TCP waits about as long again before it retransmits. Until then, its links only seem broken.
   Timestamp link_recovery_time = 0;
   std::deque<Duration> round_trips;  // The latest kRoundTripCount.
+  bool must_pace_books = false;      // See PacePolicy.
 };
 
 struct ClusterView {

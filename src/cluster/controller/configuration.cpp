@@ -30,6 +30,21 @@ std::vector<SessionMode> Configuration::list_session_modes(const LaunchSetup& se
   return modes;
 }
 
+// The last group with a replica on the machine counts, because home groups follow the shared ones.
+std::vector<std::vector<MachineIndex>> Configuration::list_peer_machines(const LaunchSetup& setup) const {
+  std::vector<std::vector<MachineIndex>> peer_machines(machines.size());
+  for (NodeIndex replica = 0, end = std::min(count_replicas(setup), nodes.size()); replica < end; ++replica) {
+    const MachineIndex machine = nodes[replica].machine;
+    if (machine == kNoMachine) continue;
+    peer_machines.at(machine).clear();
+    for (const NodeIndex peer : get_peers(replica)) {
+      const MachineIndex other = nodes[peer].machine;
+      if (other != machine && other != kNoMachine) peer_machines[machine].push_back(other);
+    }
+  }
+  return peer_machines;
+}
+
 // A publisher has every slice, so a follower would only hold the others back. Engines have only the window.
 bool Configuration::is_window_holder(const LaunchSetup& setup, NodeIndex index) const {
   const SessionMove* move = find_move_to(index);

@@ -185,6 +185,8 @@ struct Configuration {
   std::vector<SessionAssignment> list_sessions(const LaunchSetup& setup, NodeIndex host) const;
   // In the order of the host's NodeSpec::sessions.
   std::vector<SessionMode> list_session_modes(const LaunchSetup& setup, NodeIndex host) const;
+  // By machine: the others of the journal group to which its sessions write, or none if it has no replica.
+  std::vector<std::vector<MachineIndex>> list_peer_machines(const LaunchSetup& setup) const;
   // Returns whether the coordinator must wait for the node.
   bool is_window_holder(const LaunchSetup& setup, NodeIndex index) const;
   // Returns whether the machines that satisfy is_member can elect a controller, or commit this configuration.

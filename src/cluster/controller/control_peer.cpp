@@ -106,7 +106,7 @@ void ControlPeer::handle_heartbeat(MachineIndex sender, const ControlHeartbeat& 
   follow_controller(heartbeat.term);
   if (heartbeat.version <= committed_.version) confirmation_time_ = now_;
   tape_time_ = std::max(tape_time_, heartbeat.tape_time);
-  if (heartbeat.term == controller_term_) ahead_position_ = heartbeat.ahead_position;
+  if (heartbeat.term == controller_term_) pace_ = heartbeat.pace;
   send_report(sender, heartbeat.send_time);
 }
 
@@ -287,10 +287,10 @@ void ControlPeer::send_proposal(Configuration configuration) {
 }
 
 void ControlPeer::send_heartbeat(MachineIndex machine, std::optional<ConfigurationPatch> patch) {
+  const ClusterView& view = leadership_->controller.get_view();
+  const MachinePace pace{view.ahead_position, machine < view.machines.size() && view.machines[machine].must_pace_books};
   environment_.send_message(
-      machine,
-      ControlHeartbeat{leadership_->term, now_, leadership_->controller.get_view().tape_time, committed_.version,
-                       std::move(patch), leadership_->controller.get_view().ahead_position});
+      machine, ControlHeartbeat{leadership_->term, now_, view.tape_time, committed_.version, std::move(patch), pace});
 }
 
 }  // namespace lomond

@@ -45,9 +45,9 @@ class ControlPeer {
   // Since a heartbeat last showed that get_configuration is the latest.
   Duration get_configuration_age() const { return now_ - confirmation_time_; }
   Timestamp get_tape_time() const { return tape_time_; }
-  // See PacePolicy. It is 0 without a controller.
-  double get_ahead_position() const {
-    return get_controller_silence() < setup_.timeouts.get_suspicion_timeout() ? ahead_position_ : 0;
+  // Without a controller, no session is ahead.
+  MachinePace get_pace() const {
+    return get_controller_silence() < setup_.timeouts.get_suspicion_timeout() ? pace_ : MachinePace();
   }
   bool is_controller() const { return leadership_.has_value(); }
 
@@ -110,7 +110,7 @@ class ControlPeer {
   Timestamp next_candidacy_time_ = 0;
   std::uint32_t max_term_number_ = 0;
   Timestamp tape_time_ = 0;
-  double ahead_position_ = 0;
+  MachinePace pace_;
   std::uint64_t report_count_ = 0;
   std::map<MachineIncarnation, std::uint64_t> report_sequences_;  // The highest that it has received.
   std::optional<Candidacy> candidacy_;

@@ -81,7 +81,7 @@ std::optional<Configuration> Controller::plan_configuration(const Configuration&
   if (current.phase != RunPhase::kRunning) return std::nullopt;
   view_.now = now;
   view_.machines.resize(current.machines.size(), {.report_time = now});
-  pace_policy_.update_positions(setup_, view_);
+  pace_policy_.update_pace(setup_, current, view_);
   ConfigurationDraft draft(setup_, view_, current);
   detect_end(draft);
   if (draft.phase == RunPhase::kRunning) {

@@ -8,8 +8,9 @@ namespace lomond {
 
 class PacePolicy {
  public:
-  // Sets the view's slowest_position, and its ahead_position, which is 0 if no session is ahead.
-  void update_positions(const LaunchSetup& setup, ClusterView& view);
+  // Sets the view's slowest_position, and its ahead_position, which is 0 if no session is ahead. Sets must_pace_books
+  // for the machines that a session needs for its commits, if it is not ahead and mostly waits for those.
+  void update_pace(const LaunchSetup& setup, const Configuration& configuration, ClusterView& view);
 
  private:
   Timestamp update_time_ = 0;

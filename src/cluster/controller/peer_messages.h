@@ -32,6 +32,12 @@ struct ConfigurationPatch {
   Bytes data;
 };
 
+// See PacePolicy.
+struct MachinePace {
+  double ahead_position = 0;
+  bool must_pace_books = false;
+};
+
 // From the controller to every machine. Answered by a MachineReport.
 struct ControlHeartbeat {
   Term term;
@@ -39,7 +45,7 @@ struct ControlHeartbeat {
   Timestamp tape_time = 0;
   AssignmentNumber version = 0;                 // Of the controller's last commit.
   std::optional<ConfigurationPatch> committed;  // In this term. Absent if the machine is expected to have it.
-  double ahead_position = 0;                    // See PacePolicy.
+  MachinePace pace;
 };
 
 // The voter will accept nothing below `promised`. It is a refusal if that exceeds the requested term.

@@ -180,7 +180,7 @@ TEST(ControllerTest, MovesWorkOffASlowMachineOnlyIfTheRunWouldWaitForIt) {
   slow.slowest_position = slow.slowest_replay_position = 200;
   launch.run_for(10 * kSecond);
   EXPECT_EQ(launch.list_excluded_machines(), Machines{});
-  EXPECT_NEAR(slow.peer->get_ahead_position(), 112, 1e-9);
+  EXPECT_NEAR(slow.peer->get_pace().ahead_position, 112, 1e-9);
 
   launch.machines[kWorker + 1].slowest_position = 190;
   launch.run_for(10 * kSecond);

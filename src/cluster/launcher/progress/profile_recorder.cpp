@@ -17,22 +17,6 @@ Timestamp profile_start_time = get_monotonic_time();
 
 Duration get_offset(Timestamp time) { return time == kNever ? kNever : time - profile_start_time; }
 
-// A machine's sessions write to the last group that has a replica there, because home groups follow the shared ones.
-std::map<MachineIndex, std::vector<std::string>> list_peer_machines(const LaunchSetup& setup,
-                                                                    const Configuration& configuration) {
-  std::map<MachineIndex, std::vector<std::string>> peer_machines;
-  const std::size_t replica_count = std::min(count_replicas(setup), configuration.nodes.size());
-  for (NodeIndex replica = 0; replica < replica_count; ++replica) {
-    const MachineIndex machine = configuration.nodes[replica].machine;
-    std::vector<std::string>& names = peer_machines[machine] = {};
-    for (const NodeIndex peer : get_peers(replica)) {
-      if (const MachineIndex other = configuration.nodes[peer].machine; other != machine && other != kNoMachine)
-        names.push_back(setup.machines[other].name);
-    }
-  }
-  return peer_machines;
-}
-
 }  // namespace
 
 void ProfileRecorder::add_seal(SessionAssignment session, Timestamp now) {
@@ -95,7 +79,7 @@ std::vector<Completion> ProfileRecorder::list_ready_nodes() const {
 
 void ProfileRecorder::add_sessions(std::vector<SessionRecord>& sessions, Timestamp now) const {
   std::map<std::string, SessionTotals> totals = tracker_.sum_session_totals();
-  std::map<MachineIndex, std::vector<std::string>> peer_machines = list_peer_machines(plan_.setup, configuration_);
+  const std::vector<std::vector<MachineIndex>> peer_machines = configuration_.list_peer_machines(plan_.setup);
   for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
     const MachineIndex machine = configuration_.nodes[index].machine;
     if (machine == kNoMachine || configuration_.find_move_to(index) != nullptr) continue;
@@ -109,8 +93,9 @@ void ProfileRecorder::add_sessions(std::vector<SessionRecord>& sessions, Timesta
         unmeasured_time -= static_cast<Duration>(session.counters[std::string(counter)]);
       sessions.push_back({name, path, plan_.setup.machines[machine].name, get_offset(seal_time),
                           std::max<Duration>(unmeasured_time, 0), std::move(session.counters),
-                          std::move(session.hop_latencies), std::max<std::size_t>(session.machine_count, 1),
-                          peer_machines[machine]});
+                          std::move(session.hop_latencies), std::max<std::size_t>(session.machine_count, 1)});
+      for (const MachineIndex peer : peer_machines.at(machine))
+        sessions.back().peer_machines.push_back(plan_.setup.machines[peer].name);
     }
   }
 }

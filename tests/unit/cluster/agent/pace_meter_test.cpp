@@ -19,23 +19,23 @@ TEST(PaceMeterTest, SlowestPositionOmitsFollowersAndSessionsThatStandStill) {
   EXPECT_EQ(meter.find_slowest_position(5 * kSecond), 8);
 }
 
-TEST(PaceMeterTest, PacesOnlySmallMachinesThatKnowTheRunsPosition) {
-  const auto is_paced = [](double ahead_position, double core_count) {
+TEST(PaceMeterTest, PacesOnlySmallMachinesThatTheControllerSelects) {
+  const auto is_paced = [](bool must_pace_books, double core_count) {
     PacingTable table{.paced_core_count = 1};
-    PaceMeter().update_table(table, ahead_position, core_count, 0, kSecond);
+    PaceMeter().update_table(table, {10, must_pace_books}, core_count, 0, kSecond);
     return table.paced_core_count > 0;
   };
-  EXPECT_TRUE(is_paced(10, 1));
-  EXPECT_FALSE(is_paced(0, 1));
-  EXPECT_FALSE(is_paced(10, 8));
+  EXPECT_TRUE(is_paced(true, 1));
+  EXPECT_FALSE(is_paced(false, 1));
+  EXPECT_FALSE(is_paced(true, 8));
 }
 
 TEST(PaceMeterTest, SubtractsOnlyRecentWorkThatIsNotPaced) {
   PacingTable table{};
   PaceMeter meter;
-  meter.update_table(table, 10, 1, 9 * kSecond, 10 * kSecond);
+  meter.update_table(table, {10, true}, 1, 9 * kSecond, 10 * kSecond);
   table.paced_cpu_time = 300 * kMillisecond;
-  meter.update_table(table, 10, 1, 9700 * kMillisecond, 11 * kSecond);
+  meter.update_table(table, {10, true}, 1, 9700 * kMillisecond, 11 * kSecond);
   EXPECT_NEAR(table.paced_core_count, 0.25, 1e-9);
 }
 

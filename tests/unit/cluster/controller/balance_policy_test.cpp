@@ -15,6 +15,7 @@ class BalancePolicyTest : public testing::Test {
   BalancePolicyTest() {
     for (MachineIndex machine = 0; machine < kMachineWithoutReplica; ++machine)
       add_node({.role = Role::kJournal}, machine);
+    add_node({.role = Role::kCoordinator}, kMachineWithoutReplica);
     for (MachineIndex machine = 0; machine < kMachineCount; ++machine) {
       setup.machines.push_back({.roles = {Role::kJournal, Role::kHost}});
       add_node({.role = Role::kHost, .path = SessionPath::kSim, .sessions = {{SessionPath::kSim, machine}}}, machine);

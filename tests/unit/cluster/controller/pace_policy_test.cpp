@@ -13,11 +13,13 @@ struct PacedLaunch {
     for (std::size_t index = 0; index < positions.size(); ++index)
       view.machines[index] = {
           .incarnation = 1, .health = {.slowest_position = positions[index]}, .report_time = view.now};
-    policy.update_positions(setup, view);
+    configuration.machines.resize(view.machines.size());
+    policy.update_pace(setup, configuration, view);
     return view.ahead_position;
   }
 
   LaunchSetup setup;
+  Configuration configuration;
   ClusterView view;
   PacePolicy policy;
 };
@@ -27,6 +29,24 @@ TEST(PacePolicyTest, LeadCoversTheDelayOfTheReports) {
   launch.report_positions({100, 500, std::nullopt});
   EXPECT_DOUBLE_EQ(launch.report_positions({100, 500, std::nullopt}), 112);
   EXPECT_DOUBLE_EQ(launch.report_positions({120, 500, std::nullopt}), 134 + 80);
+}
+
+TEST(PacePolicyTest, PacesTheGroupsOfSlowSessionsThatWaitForCommits) {
+  PacedLaunch launch;
+  for (MachineIndex machine = 0; machine < 9; ++machine) {
+    launch.setup.topology.push_back({.role = Role::kJournal});
+    launch.configuration.nodes.push_back({machine});
+  }
+  launch.report_positions({100, 500, 500, 100, 500, 500, 500, 500, 500});
+  for (const auto& [machine, step_count] : {std::pair(0, 10), {3, 900}, {6, 900}}) {
+    MachineHealth& health = launch.view.machines[machine].health;
+    health.quorum_latency = 1e-3;
+    health.session_loads = {{.step_count = static_cast<double>(step_count), .total_time = 1}};
+  }
+  for (MachineView& machine : launch.view.machines) machine.report_time += kSecond;
+  launch.report_positions({});
+  for (MachineIndex machine = 0; machine < 9; ++machine)
+    EXPECT_EQ(launch.view.machines[machine].must_pace_books, machine / 3 == 1) << machine;
 }
 
 TEST(PacePolicyTest, SilentMachineSetsNoPace) {
