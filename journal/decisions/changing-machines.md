@@ -39,4 +39,3 @@ A planned departure showed as one restart for each engine, replica and `replay` 
 - The copies share the 25 s and the network with the handover of running runs. Their speed was not measured at a full night's size.
 - New roles, addresses or zones of a known machine need a resume.
 - A machine that leaves while no launcher runs cannot be replaced by a new one, because only a launcher reads the file.
-- The launcher and the agents are not simulated, only the controller with models of both.

@@ -28,8 +28,20 @@ The peak proportional set size of all processes on that worker, in MiB, with hos
 **Wrong guess:** that slices were all that mattered. When the wide strategy moved to a trailing window, the main window kept building its instruments so that it could return. Each of the three
 hosts then had those books twice. On a small machine that strategy now holds back the others of its host instead.
 
+## Several runs, and a machine that runs short
+
+| Question | Options | Choice |
+|---|---|---|
+| How do runs share a machine? | A share per run; a share per host | Per host, of all runs. It also covers the hosts that handovers add, for which the shares of three did not suffice. The agent writes the share to the node table, and windows and engine copies read it for each slice |
+| What shows a shortage? | The kernel's pressure stalls; available memory | Available memory of the machine and its cgroups. Without swap, stalls begin only shortly before the kill |
+| What moves? | One session; a host | The largest host that fits. Most of the memory is a host's books and slices, which one session's departure does not free |
+| Where to? | The least loaded machine; the one with most memory | The latter, and only if twice the reserve remains, so that a host that is too large everywhere stays where it is |
+
+No run was timed with and without these changes.
+
 ## Not built
 
 - Books are outside the budget. Four builders of all instruments take about 250 MiB each at this depth.
-- Shares assume three hosts. A machine that adopts sessions has more, whose windows are bounded only one by one.
-- No session moves away because its machine is short of memory.
+- A ring does not return pages, and a publisher's cache keeps its first size. A second run therefore adds up to half of the first one's caches.
+- A host is not split, and a finished one keeps its memory until the run ends. A local run only has the fixed shares.
+- A handover needs the source to survive until the successor has caught up. If the kernel kills it sooner, it restarts, and moves by force after five kills.

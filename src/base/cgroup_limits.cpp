@@ -30,6 +30,28 @@ std::optional<std::size_t> read_group_memory_limit(const std::filesystem::path& 
   return lowest_limit;
 }
 
+// Sums the values that follow any of `keys` in a file of words.
+std::size_t sum_values(const std::filesystem::path& path, std::initializer_list<std::string_view> keys) {
+  std::ifstream file(path);
+  std::size_t sum = 0;
+  for (std::string word; file >> word;) {
+    if (std::size_t value = 0; std::ranges::count(keys, word) > 0 && file >> value) sum += value;
+  }
+  return sum;
+}
+
+std::optional<std::size_t> read_group_available_memory(const std::filesystem::path& directory) {
+  const std::optional<std::size_t> limit = read_group_memory_limit(directory);
+  if (!limit) return std::nullopt;
+  std::size_t usage = 0;
+  const bool is_version_2 = static_cast<bool>(std::ifstream(directory / "memory.current") >> usage);
+  if (!is_version_2) std::ifstream(directory / "memory.usage_in_bytes") >> usage;
+  const std::size_t file_size =
+      is_version_2 ? sum_values(directory / "memory.stat", {"active_file", "inactive_file"})
+                   : sum_values(directory / "memory.stat", {"total_active_file", "total_inactive_file"});
+  return *limit - std::min(*limit, usage - std::min(usage, file_size));
+}
+
 std::optional<std::size_t> read_group_process_limit(const std::filesystem::path& directory) {
   std::size_t limit = 0;
   return std::ifstream(directory / "pids.max") >> limit ? std::optional(limit) : std::nullopt;
@@ -72,6 +94,11 @@ std::optional<std::size_t> read_process_limit(const std::filesystem::path& root)
 std::size_t read_memory_size() {
   const std::size_t physical_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   return std::min(physical_size, read_memory_limit("/").value_or(SIZE_MAX));
+}
+
+std::size_t read_available_memory(const std::filesystem::path& root) {
+  return std::min(sum_values(root / "proc/meminfo", {"MemAvailable:"}) << 10,
+                  read_lowest_limit(root, "memory", read_group_available_memory).value_or(SIZE_MAX));
 }
 
 }  // namespace lomond

@@ -14,5 +14,7 @@ std::optional<std::size_t> read_process_limit(const std::filesystem::path& root)
 
 // Returns the physical memory in bytes, or the limit of this process's cgroup if that is lower.
 std::size_t read_memory_size();
+// Returns the bytes that this process's cgroup can still allocate, including those of reclaimable file pages.
+std::size_t read_available_memory(const std::filesystem::path& root);
 
 }  // namespace lomond

@@ -39,9 +39,9 @@ Error make_full_ring_error(std::size_t ring_size) {
 
 }  // namespace
 
-RingWriter::RingWriter(std::size_t memory_budget)
+RingWriter::RingWriter(std::function<std::size_t()> get_budget)
     : size_(compute_ring_size()),
-      memory_budget_(std::min(size_ / 2, memory_budget)),
+      get_budget_(std::move(get_budget)),
       file_(create_memory_file(size_)),
       mapping_(file_.get(), true),
       allocated_end_(align_size(sizeof(RingHeader), kHugePageSize)) {

@@ -1,6 +1,7 @@
 // The host's side of the slice ring.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -24,7 +25,7 @@ struct RingSlice {
 // All members are thread-safe. It must outlive its blocks.
 class RingWriter {
  public:
-  explicit RingWriter(std::size_t memory_budget = SIZE_MAX);
+  explicit RingWriter(std::function<std::size_t()> get_budget = [] { return SIZE_MAX; });
 
   int get_descriptor() const { return file_.get(); }
   RingHeader& get_header() const { return *mapping_.get_data<RingHeader>(); }
@@ -32,7 +33,7 @@ class RingWriter {
   std::size_t get_used_size() const { return used_size_; }
   // Returns the size up to which a host keeps slices that no worker needs yet. It leaves room in the ring for a window
   // that long delays enlarge.
-  std::size_t get_memory_budget() const { return memory_budget_; }
+  std::size_t get_memory_budget() const { return std::min(size_ / 2, get_budget_()); }
 
   // Allocates `size` more bytes of pages now instead of at their first use, or as many as the ring has.
   void reserve_memory(std::size_t size);
@@ -51,7 +52,7 @@ class RingWriter {
   void free_range(std::size_t offset, std::size_t size);
 
   std::size_t size_;
-  std::size_t memory_budget_;
+  std::function<std::size_t()> get_budget_;
   FileDescriptor file_;
   SharedMapping mapping_;
   std::atomic<std::size_t> used_size_ = 0;

@@ -117,6 +117,7 @@ class Agent {
       const std::string run = fmt::format("{:016x}", entry.first);
       const LaunchMember& member = entry.second.get_member();
       metrics.set_value("available_cpu_share", {{"run", run}}, member.get_load().available_share);
+      metrics.set_value("memory_share", {{"run", run}}, member.get_memory_share());
       member.get_ledger().visit_nodes([&](const std::string& name, const NodeProgress& node, const auto& counters) {
         const MetricSet::Labels labels{{"run", run}, {"node", name}};
         metrics.set_value("ready", labels, node.health.state == NodeState::kReady ? 1 : 0);

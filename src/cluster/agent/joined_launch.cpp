@@ -13,7 +13,8 @@ JoinedLaunch::JoinedLaunch(const AgentContext& agent, LaunchPlan plan, MachineIn
       progress_timer_(agent.loop, [this] { send_progress(); }),
       member_(agent.loop, plan_, machine, derive_run_key(agent.secret, plan_.cluster.record.run_id), directory,
               agent.first_node_endpoint,
-              {std::bind_front(&JoinedLaunch::send_to_peer, this), [this] { progress_timer_.schedule_once(0); }}) {
+              {std::bind_front(&JoinedLaunch::send_to_peer, this), [this] { progress_timer_.schedule_once(0); },
+               agent.sum_other_work}) {
   progress_timer_.schedule_once(0);
 }
 

@@ -24,6 +24,7 @@ struct AgentContext {
   AgentListener& listener;
   std::map<ChannelId, LaunchWatcher>& watchers;
   Endpoint first_node_endpoint;
+  std::function<PlacedWork()> sum_other_work;
 };
 
 class JoinedLaunch {

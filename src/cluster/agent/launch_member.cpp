@@ -22,6 +22,7 @@ LaunchMember::LaunchMember(EventLoop& loop, LaunchPlan& plan, MachineIndex machi
       dependency_timer_(loop,
                         [this] {
                           update_dependencies();
+                          update_memory_share();
                           disconnect_isolated_clients();
                           pace_meter_.update_table(runner_->get_node_table().pacing, peer_.get_pace(), core_count_,
                                                    get_platform().read_usage().busy, get_monotonic_time());
@@ -88,16 +89,25 @@ MachineProgress LaunchMember::collect_progress(Cursor& cursor) const {
   return progress;
 }
 
-double LaunchMember::sum_planned_load() const {
+void LaunchMember::add_placed_work(PlacedWork& work) const {
   // The machine of a finished host is the first to which the controller moves the run's other sessions.
   constexpr double kFinishedNodeWeight = 0.5;
-  if (is_stopping_) return 0;
-  double load = 0;
+  if (is_stopping_) return;
   for (const NodeProgress* node : ledger_.list_nodes()) {
-    load += peer_.get_configuration().get_spec(plan_.setup, node->health.index).load *
-            (node->health.is_done ? kFinishedNodeWeight : 1);
+    const NodeSpec& spec = peer_.get_configuration().get_spec(plan_.setup, node->health.index);
+    work.planned_load += spec.load * (node->health.is_done ? kFinishedNodeWeight : 1);
+    work.host_count += spec.role == Role::kHost ? 1 : 0;
   }
-  return load;
+}
+
+// The shares of MemoryBudget are those of one host for each path.
+void LaunchMember::update_memory_share() {
+  if (plan_.setup.is_local) return;
+  PlacedWork work = handlers_.sum_other_work();
+  add_placed_work(work);
+  const double share =
+      static_cast<double>(kHostPaths.size()) / static_cast<double>(std::max(work.host_count, kHostPaths.size()));
+  runner_->get_node_table().memory_share = monitor_->get_load().is_memory_low(plan_.setup.settings) ? share / 2 : share;
 }
 
 void LaunchMember::send_message(MachineIndex machine, const PeerMessage& message) {
@@ -165,6 +175,7 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
     if (node.ports) startable_nodes.push_back(index);
   }
   table.set_window_holders(is_window_holder);
+  update_memory_share();
   for (const NodeIndex index : startable_nodes) runner_->start_node(index);
 }
 
@@ -242,6 +253,12 @@ MachineHealth LaunchMember::get_health() {
       if (position)
         health.slowest_replay_position = std::min(*position, health.slowest_replay_position.value_or(*position));
     }
+  }
+  health.other_load = handlers_.sum_other_work().planned_load;
+  for (const NodeProgress* node : ledger_.list_nodes()) {
+    if (health.load.is_memory_low(plan_.setup.settings) && node->health.state == NodeState::kReady &&
+        peer_.get_configuration().get_spec(plan_.setup, node->health.index).role == Role::kHost)
+      health.host_memory.push_back({monitor_->read_process_memory(node->pid), node->health.index});
   }
   const std::filesystem::space_info space = storage_->read_space();
   health.disk_size = space.capacity;

@@ -9,11 +9,18 @@
 
 namespace lomond {
 
+// What launches have placed on a machine, until they stop.
+struct PlacedWork {
+  double planned_load = 0;
+  std::size_t host_count = 0;
+};
+
 class LaunchMember final : PeerEnvironment {
  public:
   struct Handlers {
     std::function<void(MachineIndex, const PeerMessage&)> send_to_peer;
     EventLoop::Callback on_news = [] {};  // The launcher should not wait for the next progress interval.
+    std::function<PlacedWork()> sum_other_work = [] { return PlacedWork(); };  // Of the machine's other runs.
   };
 
   // What one launcher has received.
@@ -34,14 +41,14 @@ class LaunchMember final : PeerEnvironment {
   // Whether the controller can move nothing more.
   bool may_exit() const;
   MachineProgress collect_progress(Cursor& cursor) const;
-  // Of this machine's nodes, until the launch stops.
-  double sum_planned_load() const;
+  void add_placed_work(PlacedWork& work) const;
   void note_uncounted_work() { monitor_->note_uncounted_work(); }
 
   const ControlPeer& get_peer() const { return peer_; }
   const NodeLedger& get_ledger() const { return ledger_; }
   const MachineLoad& get_load() const { return monitor_->get_load(); }
   const RunStorage& get_storage() const { return *storage_; }
+  double get_memory_share() const { return runner_->get_node_table().memory_share; }
   bool is_stopping() const { return is_stopping_; }
   bool has_stopped() const { return has_stopped_; }
 
@@ -56,6 +63,7 @@ class LaunchMember final : PeerEnvironment {
   void save_placement(const Configuration& configuration);
   void prepare_replica_directory(const NodeSpec& spec, const NodeAssignment& node) const;
   void stop_nodes();
+  void update_memory_share();
   void update_dependencies();
   void disconnect_isolated_clients();
 

@@ -76,9 +76,7 @@ void LaunchServer::handle_request(ChannelId id, const AgentRequest& request) {
 }
 
 void LaunchServer::handle_heartbeat(ChannelId id) {
-  Heartbeat reply{core_count_};
-  for (const auto& [run_id, launch] : launches_) reply.load += launch.get_member().sum_planned_load();
-  send_reply(id, reply);
+  send_reply(id, Heartbeat{core_count_, sum_placed_work(std::nullopt).planned_load});
   if (!watchers_.contains(id)) return;
   watchers_.at(id).heartbeat_time = get_monotonic_time();
   if (JoinedLaunch* launch = find_launch(watchers_.at(id).run_id)) launch->send_progress_if_nearly_due();
@@ -101,8 +99,10 @@ void LaunchServer::join_launch(const JoinLaunch& request) {
   launches_.erase(run_id);
   storage->store_join_request(request);
   log_info("joining launch {} of run {:016x}", request.plan.number, run_id);
-  launches_.try_emplace(run_id, AgentContext{loop_, secret_, *listener_, watchers_, first_node_endpoint_}, request.plan,
-                        request.machine, get_run_directory(run_id));
+  launches_.try_emplace(run_id,
+                        AgentContext{loop_, secret_, *listener_, watchers_, first_node_endpoint_,
+                                     [this, run_id] { return sum_placed_work(run_id); }},
+                        request.plan, request.machine, get_run_directory(run_id));
 }
 
 void LaunchServer::send_placement(ChannelId id, const FetchPlacement& request) {
@@ -141,6 +141,14 @@ void LaunchServer::handle_peer_request(ChannelId id, const PeerRequest& request)
   if (launch != nullptr && launch->get_plan().number == request.launch)
     return launch->get_transport().handle_request(id, request);
   send_reply(id, LaunchAbsent{request.launch <= get_last_closed_launch(request.run_id)});
+}
+
+PlacedWork LaunchServer::sum_placed_work(std::optional<std::uint64_t> omitted_run_id) const {
+  PlacedWork work;
+  for (const auto& [run_id, launch] : launches_) {
+    if (run_id != omitted_run_id) launch.get_member().add_placed_work(work);
+  }
+  return work;
 }
 
 std::vector<LaunchSummary> LaunchServer::list_launches() const {

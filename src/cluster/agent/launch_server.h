@@ -46,6 +46,7 @@ class LaunchServer {
   void close_launch(std::uint64_t run_id, LaunchNumber max_number);
   void check_launches();
 
+  PlacedWork sum_placed_work(std::optional<std::uint64_t> omitted_run_id) const;
   std::vector<LaunchSummary> list_launches() const;
   JoinedLaunch* find_launch(std::uint64_t run_id) {
     return launches_.contains(run_id) ? &launches_.at(run_id) : nullptr;

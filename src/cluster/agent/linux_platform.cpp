@@ -95,6 +95,7 @@ class LinuxMonitor final : public MachineMonitor {
   const MachineLoad& get_load() const override { return load_meter_.get_load(); }
   void note_uncounted_work() override { load_meter_.note_uncounted_work(); }
   std::vector<StalledConnection> list_stalled_connections() override { return tcp_monitor_.list_stalled_connections(); }
+  std::uint64_t read_process_memory(int pid) override { return read_process_tree_memory(pid); }
 
  private:
   LoadMeter load_meter_;

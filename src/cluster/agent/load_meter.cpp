@@ -1,7 +1,9 @@
 #include "cluster/agent/load_meter.h"
 
 #include <fstream>
+#include <iterator>
 
+#include "base/cgroup_limits.h"
 #include "base/parallel.h"
 #include "cluster/supervisor/control_intervals.h"
 
@@ -36,12 +38,42 @@ double read_packet_count() {
   return count;
 }
 
+// Returns 0 if the process has ended.
+std::uint64_t read_status_size(const Path& process_directory, std::string_view key) {
+  std::ifstream status(process_directory / "status");
+  std::uint64_t size_kib = 0;
+  for (std::string word; status >> word;) {
+    if (word == key) status >> size_kib;
+  }
+  return size_kib << 10;
+}
+
+Path get_process_directory(int pid) { return fmt::format("/proc/{}", pid); }
+
 }  // namespace
+
+std::uint64_t read_process_tree_memory(int pid) {
+  std::uint64_t size = read_status_size(get_process_directory(pid), "RssShmem:");
+  for (std::vector pids{pid}; !pids.empty();) {
+    const Path directory = get_process_directory(pids.back());
+    pids.pop_back();
+    size += read_status_size(directory, "RssAnon:");
+    std::error_code error;
+    for (std::filesystem::directory_iterator thread(directory / "task", error); thread != end(thread);
+         thread.increment(error)) {
+      std::ifstream children(thread->path() / "children");
+      pids.insert(pids.end(), std::istream_iterator<int>(children), {});
+    }
+  }
+  return size;
+}
 
 LoadMeter::LoadMeter(EventLoop& loop, std::function<Duration()> read_own_cpu_time)
     : read_own_cpu_time_(std::move(read_own_cpu_time)),
       core_count_(static_cast<double>(get_core_count())),
-      load_{.probe_time = measure_probe_time()},
+      load_{.probe_time = measure_probe_time(),
+            .memory_size = read_memory_size(),
+            .available_memory_size = read_available_memory("/")},
       packet_count_(read_packet_count()),
       sample_timer_(loop, [this] { take_sample(); }) {
   idle_meter_.measure_idle_share(read_core_times(cores_));
@@ -71,6 +103,7 @@ void LoadMeter::finish_period(Timestamp now) {
   load_.idle_share = std::max(0.0, idle_meter_.measure_idle_share(read_core_times(cores_)) - (1 - punctual_share));
   if (!std::exchange(has_uncounted_work_, false)) load_.available_share = std::min(1.0, own_share + load_.idle_share);
   load_.probe_time = measure_probe_time();
+  load_.available_memory_size = read_available_memory("/");
 }
 
 }  // namespace lomond

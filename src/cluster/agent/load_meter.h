@@ -8,6 +8,9 @@
 
 namespace lomond {
 
+// Returns the resident bytes that the process and its descendants cannot drop. They all map its shared memory.
+std::uint64_t read_process_tree_memory(int pid);
+
 class LoadMeter {
  public:
   // read_own_cpu_time returns the CPU time that the run's processes have used on this machine.

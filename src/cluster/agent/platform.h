@@ -38,6 +38,8 @@ class MachineMonitor {
   // Call it while the machine does work for the run that is not in the run's counters.
   virtual void note_uncounted_work() = 0;
   virtual std::vector<StalledConnection> list_stalled_connections() = 0;
+  // In bytes, with that of the process's descendants.
+  virtual std::uint64_t read_process_memory(int pid) = 0;
 };
 
 class Platform {

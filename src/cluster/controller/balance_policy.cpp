@@ -63,6 +63,7 @@ std::vector<MachineModel> model_machines(const ConfigurationDraft& draft, const 
     model.peers = std::move(peer_machines[machine]);
     model.quorum_latency = latencies.at(machine);
     model.probe_time = static_cast<double>(health.load.probe_time);
+    model.unmeasured_load += health.other_load;
     for (const auto& [host, load] : model.sessions) {
       model.work += get_work(load) / model.core_count;
       model.round_count = std::max(model.round_count, load.step_count);

@@ -75,6 +75,10 @@ struct ControlSettings {
   std::size_t max_immediate_exclusion_count = 2;
   // Each new host builds its own books, so a wider spread costs more than it gains.
   std::size_t max_hosts_per_split = 8;
+  // A machine with less available memory sheds hosts. A target must keep twice as much, so that the host stays there.
+  double memory_reserve_share = 0.1;
+  // The reports of both machines show the effect of one such move before the next one.
+  Duration shedding_interval = 4 * kLoadPeriod;
 
   // The square root of 1,000 machines, so that a relay has as many connections as its client.
   std::size_t machines_per_relay = 32;

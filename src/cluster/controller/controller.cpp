@@ -91,6 +91,7 @@ std::optional<Configuration> Controller::plan_configuration(const Configuration&
     handle_failed_nodes(draft);
     replica_policy_.repair_groups(draft);
     move_policy_.drain_machines(draft);
+    machine_policy_.shed_hosts(draft);
     evacuate_machines(draft);
     limit_sequencer_wait(draft, sequencer_waits_);
     link_policy_.avoid_broken_links(draft);

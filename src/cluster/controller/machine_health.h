@@ -60,9 +60,18 @@ struct BrokenLink {
 
 struct MachineLoad {
   double idle_share = 1;
-  double available_share = 1;  // Of its cores' time: what the run has used or could have used.
-  Duration probe_time = 1;     // The CPU time of a fixed computation.
-  double packet_rate = 0;      // Per second, to and from other machines. A large packet counts several times.
+  double available_share = 1;     // Of its cores' time: what the run has used or could have used.
+  Duration probe_time = 1;        // The CPU time of a fixed computation.
+  double packet_rate = 0;         // Per second, to and from other machines. A large packet counts several times.
+  std::uint64_t memory_size = 0;  // Of the machine or its cgroup; 0 if it is unknown.
+  std::uint64_t available_memory_size = 0;
+
+  std::uint64_t get_memory_reserve(const ControlSettings& settings) const {
+    return static_cast<std::uint64_t>(settings.memory_reserve_share * static_cast<double>(memory_size));
+  }
+  bool is_memory_low(const ControlSettings& settings) const {
+    return available_memory_size < get_memory_reserve(settings);
+  }
 };
 
 // The recent cost of one slice to a `live` or `sim` session, times the share of the tape that it has left. Times are in
@@ -90,6 +99,12 @@ struct MembershipChange {
   std::vector<MachineIndex> removed_machines;  // All that the file lacks.
 };
 
+// In bytes, with that of its workers.
+struct HostMemory {
+  std::uint64_t size = 0;
+  NodeIndex host = 0;
+};
+
 struct MachineHealth {
   std::vector<NodeHealth> nodes;
   std::vector<BrokenLink> broken_links;
@@ -108,6 +123,8 @@ struct MachineHealth {
   AssignmentNumber saved_placement_version = 0;   // Of the last placement that it has flushed.
   std::uint64_t disk_size = 0;                    // Of the file system of its run directory; 0 if it is unknown.
   std::uint64_t free_disk_size = 0;
+  double other_load = 0;                // The planned load of the other runs' nodes.
+  std::vector<HostMemory> host_memory;  // Only while its memory is low.
 };
 
 }  // namespace lomond

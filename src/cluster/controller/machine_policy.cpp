@@ -1,5 +1,8 @@
 #include "cluster/controller/machine_policy.h"
 
+#include "cluster/controller/move_policy.h"
+#include "cluster/controller/node_policy.h"
+
 namespace lomond {
 namespace {
 
@@ -134,6 +137,56 @@ void MachinePolicy::exclude_slow_machines(ConfigurationDraft& draft) {
             : fmt::format("its round trip is {:.1f} ms, and the median is {:.1f} ms",
                           get_round_trip(view) / kMillisecond, median_round_trip / kMillisecond));
   }
+}
+
+void MachinePolicy::shed_hosts(ConfigurationDraft& draft) {
+  const Timestamp settle_time = draft.view.now + draft.setup.settings.shedding_interval;
+  for (const SessionMove& move : draft.moves) {
+    for (const NodeIndex host : {move.source, move.successor})
+      next_shedding_times_[draft.nodes[host].machine] = settle_time;
+  }
+  for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
+    std::vector<HostMemory> hosts = draft.view.machines[machine].health.host_memory;
+    if (hosts.empty() || !draft.view.is_responsive(machine) || draft.view.now < next_shedding_times_[machine]) continue;
+    const std::uint64_t reserve = draft.view.machines[machine].health.load.get_memory_reserve(draft.setup.settings);
+    std::ranges::stable_sort(hosts, std::greater(), &HostMemory::size);
+    for (const HostMemory& memory : hosts) {
+      // A smaller host is not the cause, and its move no remedy.
+      if (memory.size < reserve / 4 || draft.nodes.at(memory.host).machine != machine || !shed_host(draft, memory))
+        continue;
+      next_shedding_times_[machine] = settle_time;
+      break;
+    }
+  }
+}
+
+bool MachinePolicy::shed_host(ConfigurationDraft& draft, HostMemory memory) {
+  const NodeIndex host = memory.host;
+  const auto get_spare_size = [&](MachineIndex machine) {
+    const MachineLoad& load = draft.view.machines[machine].health.load;
+    return load.available_memory_size -
+           std::min(load.available_memory_size, 2 * load.get_memory_reserve(draft.setup.settings));
+  };
+  std::vector<MachineIndex> targets = list_targets(draft, host);
+  std::erase_if(targets, [&](MachineIndex machine) {
+    return get_spare_size(machine) < memory.size || draft.view.now < next_shedding_times_[machine];
+  });
+  if (targets.empty() || draft.is_done(host)) return false;
+  const MachineIndex target = std::ranges::max(targets, {}, get_spare_size);
+  const std::string incident =
+      fmt::format("{} is low on memory, so {} with {} MiB moves to {}", draft.get_machine_name(host),
+                  draft.get_spec(host).name, memory.size >> 20, draft.setup.machines[target].name);
+  std::vector<SessionAssignment> sessions = draft.list_sessions(host);
+  if (draft.get_spec(host).path == SessionPath::kReplay) {
+    draft.counters.sessions_moved += sessions.size();
+    draft.assign_node(host, target);
+  } else {
+    std::erase_if(sessions, [&](SessionAssignment session) { return !is_session_movable(draft, host, session); });
+    if (!can_hand_over(draft, host) || sessions.empty() || !start_move(draft, host, sessions, target)) return false;
+  }
+  draft.add_incident(incident);
+  next_shedding_times_[target] = draft.view.now + draft.setup.settings.shedding_interval;
+  return true;
 }
 
 }  // namespace lomond

@@ -28,6 +28,10 @@ std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeInde
   // These two need nothing from their machines but the tape, so their roles are only a preference.
   if ((role != Role::kCoordinator && role != Role::kSequencer) || !std::ranges::all_of(targets, lacks_role))
     std::erase_if(targets, lacks_role);
+  const auto lacks_memory = [&](MachineIndex machine) {
+    return draft.view.machines[machine].health.load.is_memory_low(draft.setup.settings);
+  };
+  if (!std::ranges::all_of(targets, lacks_memory)) std::erase_if(targets, lacks_memory);
   return targets;
 }
 
@@ -54,7 +58,8 @@ MachineIndex reserve_machine(const ConfigurationDraft& draft, const std::vector<
                              std::vector<double>& loads) {
   if (loads.empty()) loads = sum_loads(draft.list_specs(), draft.list_node_machines(), draft.machines.size());
   const MachineIndex target = std::ranges::min(targets, {}, [&](MachineIndex machine) {
-    return (loads[machine] + load) / draft.setup.machines[machine].core_count;
+    return (draft.view.machines[machine].health.other_load + loads[machine] + load) /
+           draft.setup.machines[machine].core_count;
   });
   loads[target] += load;
   return target;

@@ -26,6 +26,7 @@ struct NodeTable {
   std::atomic<bool> has_rebuilt_group;
   std::atomic<bool> needs_last_window;  // The coordinator's subscribers have outlived a rebuild of its group.
   std::array<std::atomic<bool>, kMaxNodeCount> is_colocated;  // With this machine; see LaunchSetup::are_colocated.
+  std::atomic<double> memory_share;  // Of the machine's memory: what the caches of the feed divide.
   // Nodes write only these.
   TaskTable tasks;
   PacingTable pacing;
@@ -63,6 +64,7 @@ class ClusterDirectory {
   bool is_node_colocated(NodeIndex index) const { return node_table_.get_data<NodeTable>()->is_colocated.at(index); }
   bool has_rebuilt_group() const { return node_table_.get_data<NodeTable>()->has_rebuilt_group; }
   bool needs_last_window() const { return node_table_.get_data<NodeTable>()->needs_last_window; }
+  double get_memory_share() const { return node_table_.get_data<NodeTable>()->memory_share; }
   const SecretKey& get_key() const { return key_; }
   const ClusterShape& get_shape() const { return shape_; }
 

@@ -38,6 +38,7 @@ Supervisor::Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoi
         std::erase_if(removed_nodes_, [](const auto& entry) { return !entry.second.has_process(); });
       }) {
   context_.node_table.set_publishers(topology_);
+  context_.node_table.memory_share = 1;
   raise_descriptor_limit();
   std::filesystem::create_directories(Path(context_.launch.directory) / "logs");
   silence_check_.schedule_periodic(kSilenceCheckInterval);

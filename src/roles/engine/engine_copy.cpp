@@ -12,8 +12,7 @@ constexpr SliceIndex kMaxCopyWindowSize = 256;
 
 }  // namespace
 
-EngineCopy::EngineCopy(const ClusterDirectory& directory)
-    : directory_(directory), memory_budget_(get_memory_budget().engine_copy), reloader_(directory) {
+EngineCopy::EngineCopy(const ClusterDirectory& directory) : directory_(directory), reloader_(directory) {
   start_thread([this] { reloader_.serve_requests(); });
 }
 
@@ -42,7 +41,7 @@ std::shared_ptr<const SharedSlice> EngineCopy::move_session(std::optional<Window
 
 void EngineCopy::divide_memory() {
   const std::size_t used_count = std::ranges::count_if(windows_, &CopyWindow::get_session_count);
-  const std::size_t budget = memory_budget_ / std::max<std::size_t>(used_count, 1);
+  const std::size_t budget = get_memory_budget(directory_).engine_copy / std::max<std::size_t>(used_count, 1);
   for (std::size_t index = 0; index < windows_.size(); ++index) {
     const std::size_t slice_size = copies_[index] ? copies_[index]->get_slice_size() : 0;
     windows_[index].set_max_size(std::clamp(budget / (slice_size + 1), kMinCopyWindowSize, kMaxCopyWindowSize));

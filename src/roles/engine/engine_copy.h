@@ -27,7 +27,6 @@ class EngineCopy {
   void divide_memory();
 
   const ClusterDirectory& directory_;
-  const std::size_t memory_budget_;
   SliceReloader reloader_;
 
   std::mutex mutex_;  // Guards the remaining members.

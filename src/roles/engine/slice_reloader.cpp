@@ -105,7 +105,7 @@ void SliceReloader::evict_cursors() {
     const auto oldest =
         std::ranges::min_element(cursors_, {}, [](const auto& entry) { return entry.second.last_use_time; });
     const bool is_idle = get_monotonic_time() - oldest->second.last_use_time >= kCursorIdleTimeout;
-    if (!is_idle && (size <= get_memory_budget().reloaded_slices || cursors_.size() == 1)) return;
+    if (!is_idle && (size <= get_memory_budget(directory_).reloaded_slices || cursors_.size() == 1)) return;
     const auto evicted = cursors_.extract(oldest);
     lock.unlock();  // Freeing the books must not delay find_part.
   }

@@ -84,7 +84,7 @@ class Host {
   NodeContext& context_;
   const bool is_live_;
   const bool has_ticks_;
-  RingWriter ring_{get_memory_budget().host_slices};
+  RingWriter ring_{[this] { return get_memory_budget(context_.get_directory()).host_slices; }};
   HostFeed feed_{context_, has_ticks_};
   std::atomic<bool> has_all_manifests_ = false;
   WaitMonitor manifest_wait_{WaitKind::kPeer, std::string(get_name(Role::kSequencer))};

@@ -8,6 +8,7 @@
 
 #include "base/cgroup_limits.h"
 #include "base/error.h"
+#include "cluster/supervisor/node_table.h"
 
 namespace lomond {
 
@@ -33,15 +34,15 @@ inline MemoryBudget divide_memory(std::size_t memory_size, std::size_t max_file_
           .idle_publisher_cache = std::min(share / 8 * 21, 2 * kGibibyte)};
 }
 
-inline MemoryBudget read_memory_budget() {
-  rlimit file_size{};
-  check_system_call(getrlimit(RLIMIT_FSIZE, &file_size), "getrlimit");
-  return divide_memory(read_memory_size(), file_size.rlim_cur);
-}
-
-inline const MemoryBudget& get_memory_budget() {
-  static const MemoryBudget budget = read_memory_budget();
-  return budget;
+// It changes as the machine gains or loses hosts of any run, and when its memory is low.
+inline MemoryBudget get_memory_budget(const ClusterDirectory& directory) {
+  static const auto memory_size = static_cast<double>(read_memory_size());
+  static const std::size_t max_file_size = [] {
+    rlimit limit{};
+    check_system_call(getrlimit(RLIMIT_FSIZE, &limit), "getrlimit");
+    return limit.rlim_cur;
+  }();
+  return divide_memory(static_cast<std::size_t>(directory.get_memory_share() * memory_size), max_file_size);
 }
 
 }  // namespace lomond

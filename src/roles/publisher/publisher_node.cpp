@@ -15,7 +15,7 @@ void run_publisher_node(NodeContext& context) {
   const auto get_resolver = [&](PublisherIndex index) { return directory.get_resolver(Role::kPublisher, index); };
   const PublisherCounts counts{directory.get_publisher_count(), directory.get_shape().idle_publishers};
   const bool is_idle = own_index < counts.total_count && own_index + counts.idle_count >= counts.total_count;
-  const MemoryBudget& budget = get_memory_budget();
+  const MemoryBudget budget = get_memory_budget(directory);
   EventLoop loop;
   CacheServer cache(loop, NodeContext::take_socket(Service::kInternal),
                     {{own_index, counts, is_idle ? budget.idle_publisher_cache : budget.publisher_cache},

@@ -19,6 +19,7 @@ std::optional<std::size_t> read_limit_of(const std::string& membership,
     std::ofstream(root.get_path() / path) << content << '\n';
   };
   write_file("proc/self/cgroup", membership);
+  write_file("proc/meminfo", "MemTotal: 16 kB\nMemAvailable: 8 kB");
   for (const auto& [path, content] : group_files) write_file("sys/fs/cgroup/" + path, content);
   return read_limit(root.get_path());
 }
@@ -43,6 +44,23 @@ TEST(CpuQuota, IsAbsentWithoutALimit) {
   EXPECT_EQ(read_limit_of("0::/", {{"cpu.max", "max 100000"}}), std::nullopt);
   EXPECT_EQ(read_limit_of("1:cpu:/", {{"cpu/cpu.cfs_quota_us", "-1"}, {"cpu/cpu.cfs_period_us", "100000"}}),
             std::nullopt);
+}
+
+TEST(AvailableMemory, IsTheLeastOfTheMachineAndItsCgroupsAndIncludesFilePages) {
+  const auto read_available = [](const Path& root) { return std::optional(read_available_memory(root)); };
+  EXPECT_EQ(read_limit_of("0::/", {{"memory.max", "max"}}, read_available), 8192U);
+  EXPECT_EQ(read_limit_of("0::/a",
+                          {{"a/memory.max", "4000"},
+                           {"a/memory.current", "3900"},
+                           {"a/memory.stat", "shmem 900\ninactive_file 20\nactive_file 3"}},
+                          read_available),
+            123U);
+  EXPECT_EQ(read_limit_of("1:memory:/",
+                          {{"memory/memory.limit_in_bytes", "4000"},
+                           {"memory/memory.usage_in_bytes", "3900"},
+                           {"memory/memory.stat", "active_file 1\ntotal_active_file 5"}},
+                          read_available),
+            105U);
 }
 
 TEST(MemoryLimit, IsTheLowestOfAllAncestorsInEitherVersion) {

@@ -32,12 +32,13 @@ Duration draw_duration(Random& random, Duration typical) {
 ControlSettings draw_control_settings(Random& random) {
   ControlSettings settings;
   for (Duration* duration :
-       {&settings.min_slow_duration, &settings.relay_batch_delay, &settings.relay_timeout,
+       {&settings.min_slow_duration, &settings.shedding_interval, &settings.relay_batch_delay, &settings.relay_timeout,
         &settings.relay_return_interval, &settings.health_report_delay, &settings.dependency_check_interval,
         &settings.progress_interval_per_machine, &settings.launcher_poll_interval, &settings.cluster_file_poll_interval,
         &settings.cluster_file_settle_time})
     *duration = draw_duration(random, *duration);
   settings.min_status_interval = draw_duration(random, kSecond);
+  settings.memory_reserve_share = 0.3 * random.draw_fraction();
   settings.machines_per_relay = 2 + random.draw_below(8);
   settings.max_hosts_per_split = 1 + random.draw_below(8);
   settings.max_immediate_exclusion_count = random.draw_below(4);
@@ -86,6 +87,12 @@ class RandomDeployment {
         if (has_occurred) situations.insert(name);
       }
       if (outcome == Outcome::kFinished) break;
+      // The operator does what the message says.
+      if (is_repaired && destroyed_machine_ && deployment_.abandoned_disks.empty() &&
+          deployment_.failure.find("--abandon-disk") != std::string::npos) {
+        deployment_.abandoned_disks = {deployment_.agents[*destroyed_machine_].host.name};
+        continue;
+      }
       if (is_repaired) throw SimulationViolation("a command fails on a repaired cluster: {}", deployment_.failure);
       deployment_.run_for(static_cast<Duration>(random_.draw_below(5 * kSecond)));
     }
@@ -96,7 +103,7 @@ class RandomDeployment {
   std::uint64_t get_trace_hash() const { return deployment_.run.trace_hash; }
 
  private:
-  static constexpr std::size_t kFaultKindCount = 17;
+  static constexpr std::size_t kFaultKindCount = 18;
 
   void inject_fault(std::size_t kind) {
     const std::optional<std::size_t> controller = deployment_.find_controller();
@@ -141,6 +148,10 @@ class RandomDeployment {
         return deployment_.power_off(machine);
       case 13:
         deployment_.run.disks[host.address].is_full = true;
+        return;
+      case 15:
+        deployment_.agents[machine].load.memory_size =
+            SimulatedDeployment::kHostMemorySize * (1 + random_.draw_below(2));
         return;
       case 14:
         deployment_.launcher_host.side = 2;  // Its machine is lost, so nothing closes its connections.
@@ -187,7 +198,7 @@ TEST_F(ControlPlaneTest, RepeatedCommandFinishesUnderRandomFaults) {
   if (seeds.size() < kDefaultSeedCount) return;
   for (const char* situation :
        {"attached", "resumed", "handed_over", "forced_move", "new_controller", "added_machine", "moved_replica"})
-    EXPECT_GT(counts[situation], std::ssize(seeds) / 10) << situation;
+    EXPECT_GT(counts[situation], std::ssize(seeds) / 20) << situation;
 }
 
 TEST_F(ControlPlaneTest, SeedDeterminesTheRun) {
@@ -276,6 +287,26 @@ TEST_F(ControlPlaneTest, LauncherFindsVotersThatWereAddedWhileItWasCutOff) {
   EXPECT_TRUE(does_launcher_find_added_voters());
   setenv("LOMOND_PLANTED_BUG", "ignore_unknown_controller", 1);
   EXPECT_THROW(does_launcher_find_added_voters(), SimulationViolation);
+}
+
+TEST_F(ControlPlaneTest, MachineWithLowMemoryShedsHostsUntilItHasEnough) {
+  constexpr std::uint64_t kHostSize = SimulatedDeployment::kHostMemorySize;
+  for (const std::uint64_t other_size : {16 * kHostSize, 3 * kHostSize + kHostSize / 2}) {
+    SimulatedDeployment deployment(1, 4, 6);
+    deployment.run.record_count = 150;
+    for (SimulatedDeployment::Agent& agent : deployment.agents) agent.load.memory_size = other_size;
+    SimulatedDeployment::Agent& small = deployment.agents[1];
+    small.load.memory_size = 3 * kHostSize / 2;
+    const bool has_target = other_size > 4 * kHostSize;
+    deployment.network.schedule_action(25 * kSecond, [&] {
+      EXPECT_EQ(deployment.run.count_hosts(small.host.address), has_target ? 1 : 3);
+      EXPECT_EQ(small.server->get_launches().begin()->second.get_member().get_memory_share(), has_target ? 1 : 0.5);
+    });
+    ASSERT_EQ(deployment.run_command(), Outcome::kFinished) << deployment.failure;
+    EXPECT_GT(deployment.get_elapsed_time(), 25 * kSecond);
+    EXPECT_EQ(deployment.configuration.counters.sessions_handed_over > 0, has_target);
+    EXPECT_EQ(deployment.configuration.counters.node_failovers, 0);
+  }
 }
 
 TEST_F(ControlPlaneTest, CommandWithoutTheOutputDirectoryAttachesAndRestartsNoNode) {

@@ -13,16 +13,24 @@ constexpr std::uint32_t kLauncherAddress = 0x7F020001;
 constexpr std::uint32_t kFirstMachineAddress = 0x7F010000;
 constexpr std::uint16_t kAgentPort = 7400;
 
-class FixedMonitor final : public MachineMonitor {
+class SimulatedMonitor final : public MachineMonitor {
  public:
-  explicit FixedMonitor(const MachineLoad& load) : load_(load) {}
+  SimulatedMonitor(const SimulatedRun& run, SimulatedDeployment::Agent& agent) : run_(run), agent_(agent) {}
 
-  const MachineLoad& get_load() const override { return load_; }
+  const MachineLoad& get_load() const override {
+    MachineLoad& load = agent_.load;
+    load.available_memory_size =
+        load.memory_size -
+        std::min(load.memory_size, run_.count_hosts(agent_.host.address) * SimulatedDeployment::kHostMemorySize);
+    return load;
+  }
   void note_uncounted_work() override {}
   std::vector<StalledConnection> list_stalled_connections() override { return {}; }
+  std::uint64_t read_process_memory(int) override { return SimulatedDeployment::kHostMemorySize; }
 
  private:
-  const MachineLoad& load_;
+  const SimulatedRun& run_;
+  SimulatedDeployment::Agent& agent_;
 };
 
 }  // namespace
@@ -154,8 +162,8 @@ SimulatedDeployment::Outcome SimulatedDeployment::run_command() {
 void SimulatedDeployment::launch_run() {
   const Timestamp command_time = network.get_time();
   RunSpec spec = load_run_spec(get_path("run.toml"), {});
-  ClusterLayout layout =
-      find_or_prepare_layout(spec, RunKind::kParity, get_path("cluster.toml"), get_path("output"), SIZE_MAX, false);
+  ClusterLayout layout = find_or_prepare_layout(spec, RunKind::kParity, get_path("cluster.toml"), get_path("output"),
+                                                SIZE_MAX, !abandoned_disks.empty());
   attachment_count += layout.running_launch != 0 ? 1 : 0;
   layout.settings = settings;
   layout.check_replica_files = [](NodeIndex) { return journal::FileCheck(); };
@@ -180,7 +188,7 @@ void SimulatedDeployment::launch_run() {
     if (!run.is_strategy_sealed(index) && !run.has_lost_commits)
       throw SimulationViolation("strategy {} is announced before its seals", index);
   };
-  run_cluster(archive, layout, {}, observer);
+  run_cluster(archive, layout, abandoned_disks, observer);
   for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
     if (!run.is_strategy_sealed(index) || !run.is_sealed(run.tape))
       throw SimulationViolation("the run has finished without the seals of strategy {} or the tape", index);
@@ -218,7 +226,7 @@ FileDescriptor SimulatedDeployment::watch_stop_requests(EventLoop&, EventLoop::C
 }
 
 std::unique_ptr<MachineMonitor> SimulatedDeployment::start_monitor(EventLoop&, std::function<Duration()>) {
-  return std::make_unique<FixedMonitor>(agents.at(network.get_current_host().address - kFirstMachineAddress).load);
+  return std::make_unique<SimulatedMonitor>(run, agents.at(network.get_current_host().address - kFirstMachineAddress));
 }
 
 void SimulatedDeployment::check_aftermath() {

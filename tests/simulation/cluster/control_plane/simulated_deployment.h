@@ -10,12 +10,14 @@ namespace lomond {
 
 class SimulatedDeployment final : Platform {
  public:
+  static constexpr std::uint64_t kHostMemorySize = 1 << 30;
+
   enum class Outcome : std::uint8_t { kFinished, kKilled, kInterrupted, kFailed };
 
   struct Agent {
     SimulatedHost& host;
-    bool is_listed = true;  // In the cluster file.
-    MachineLoad load;
+    bool is_listed = true;                                  // In the cluster file.
+    MachineLoad load{.memory_size = 16 * kHostMemorySize};  // Its hosts take from that.
     EventLoop loop;
     std::optional<LaunchServer> server;
   };
@@ -55,6 +57,7 @@ class SimulatedDeployment final : Platform {
   SimulatedHost& launcher_host;
   std::deque<Agent> agents;
   ControlSettings settings;
+  std::vector<std::string> abandoned_disks;
   Duration time_limit = 600 * kSecond;
 
   Configuration configuration;  // The last that a launcher has had.

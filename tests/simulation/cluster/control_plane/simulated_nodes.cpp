@@ -121,6 +121,10 @@ class SimulatedRunner final : public NodeRunner {
 
   NodeTable& get_node_table() override { return *table_; }
 
+  std::size_t count_hosts() const {
+    return std::ranges::count(nodes_, Role::kHost, [](const auto& entry) { return entry.second.spec.role; });
+  }
+
   bool has_writer(SessionAssignment session) const {
     return std::ranges::any_of(nodes_, [&](const auto& entry) {
       return entry.second.assignment == run_.sessions.at(session).fence &&
@@ -219,8 +223,10 @@ class SimulatedRunner final : public NodeRunner {
     const std::uint64_t commit_count = std::ranges::max(disks, {}, &SimulatedReplicaDisk::commit_count)->commit_count;
     if (commit_count < group.commit_count) {
       const LaunchNumber launch = get_launch_number(node.assignment);
-      if (!(group.last_launch < launch && run_.lacks_disks.at(launch)) &&
-          std::ranges::none_of(disks, &SimulatedReplicaDisk::accepts_lost_commits))
+      const bool may_have_forked = std::ranges::any_of(run_.lacks_disks, [&](const auto& entry) {
+        return entry.second && entry.first > group.last_launch && entry.first <= launch;
+      });
+      if (!may_have_forked && std::ranges::none_of(disks, &SimulatedReplicaDisk::accepts_lost_commits))
         report_violation(
             SimulationViolation("{} has recovered {} of {} commits", node.spec.name, commit_count, group.commit_count));
       drop_commits(index / kGroupSize, commit_count);
@@ -356,6 +362,10 @@ bool SimulatedRun::is_strategy_sealed(std::uint32_t strategy_index) const {
   return std::ranges::all_of(sessions, [&](const auto& entry) {
     return entry.first.strategy_index != strategy_index || is_sealed(entry.second);
   });
+}
+
+std::size_t SimulatedRun::count_hosts(std::uint32_t address) const {
+  return runners.contains(address) ? runners.at(address)->count_hosts() : 0;
 }
 
 SimulatedHost* SimulatedRun::find_session_host(SessionAssignment session) const {

@@ -47,6 +47,7 @@ class SimulatedRun {
                                            Machine::EventHandler on_event);
   bool is_sealed(const Stream& stream) const { return stream.commits.size() == record_count; }
   bool is_strategy_sealed(std::uint32_t strategy_index) const;
+  std::size_t count_hosts(std::uint32_t address) const;
   // Of the process with the latest assignment.
   SimulatedHost* find_session_host(SessionAssignment session) const;
 
