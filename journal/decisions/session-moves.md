@@ -16,7 +16,7 @@ A first run knows neither its sessions' steps nor its machines' latencies. The o
 | **The controller commits three phases** | Chosen. Any fault is then an ordinary forced move, which first cancels or completes the handover |
 | The session joins a running host | Not built. A new host needs no change to a window's instruments, and costs one more set of books for that session |
 
-From the start of a move to its end took under 1 s in the first minute of a run. The profile counts 0.9 to 1.4 s of lost time for a session that moved once to three times.
+From the start of a move to its end took under 1 s in the first minute of a run. The profile counts 0.9 to 1.4 s of lost time for a session that moved once to three times, but that figure included the start-up.
 
 ## Balancing
 
@@ -64,8 +64,9 @@ The first 6 s pass without a measurement, which is a tenth of these runs and not
 
 ## Not built
 
-- A full night, or more than 64 machines, has not run with balancing. Ended hosts stay in the configuration, and balancing stops at 12,288 nodes.
-- A move does not consider the books that its follower must build, which matter for a strategy on hundreds of instruments.
+[pacing](pacing.md) has the full night, which showed that these rules followed noise, and the longer averages that replaced them.
+
+- Ended hosts stay in the configuration, and balancing stops at 12,288 nodes.
 - A source keeps building the books of sessions that have left. Replays do not follow their `sim` session, and are not balanced.
 - A session's wait per step also depends on its group's other two machines. No replica moves for that reason.
 - Nodes that leave a machine on request still appear as restarts in the report.

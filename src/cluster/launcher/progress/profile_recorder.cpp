@@ -80,6 +80,11 @@ std::vector<Completion> ProfileRecorder::list_ready_nodes() const {
 void ProfileRecorder::add_sessions(std::vector<SessionRecord>& sessions, Timestamp now) const {
   std::map<std::string, SessionTotals> totals = tracker_.sum_session_totals();
   const std::vector<std::vector<MachineIndex>> peer_machines = configuration_.list_peer_machines(plan_.setup);
+  std::map<SessionAssignment, Timestamp> start_times;
+  for (NodeIndex index = 0; index < plan_.setup.topology.size(); ++index) {
+    for (const SessionAssignment session : plan_.setup.topology[index].sessions)
+      start_times[session] = tracker_.get_first_ready_time(index);
+  }
   for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
     const MachineIndex machine = configuration_.nodes[index].machine;
     if (machine == kNoMachine || configuration_.find_move_to(index) != nullptr) continue;
@@ -88,7 +93,8 @@ void ProfileRecorder::add_sessions(std::vector<SessionRecord>& sessions, Timesta
       const auto seal = seal_times_.find({path, strategy_index});
       const Timestamp seal_time = seal == seal_times_.end() ? kNever : seal->second;
       SessionTotals& session = totals[get_session_stream(get_name(path), name)];
-      Duration unmeasured_time = session.machine_count > 1 ? get_offset(std::min(seal_time, now)) : 0;
+      Duration unmeasured_time =
+          session.machine_count > 1 ? std::min(seal_time, now) - std::min(start_times[{path, strategy_index}], now) : 0;
       for (const std::string_view counter : kActivityCounters)
         unmeasured_time -= static_cast<Duration>(session.counters[std::string(counter)]);
       sessions.push_back({name, path, plan_.setup.machines[machine].name, get_offset(seal_time),
