@@ -159,9 +159,8 @@ void BalancePolicy::balance_sessions(ConfigurationDraft& draft) {
   if (draft.setup.is_local || now < next_time_) return;
   next_time_ = now + kBalanceInterval;
   start_time_ = std::min(start_time_, now);
-  const auto age = static_cast<double>(now - start_time_);
-  history_.add_reports(draft.view,
-                       1 - kBalanceInterval / std::max<double>(settings.history_share * age, kBalanceInterval));
+  const double history_duration = settings.history_share * static_cast<double>(now - start_time_);
+  history_.add_reports(draft.view, 1 - kBalanceInterval / std::max<double>(history_duration, kBalanceInterval));
   std::vector<MachineModel> models = model_machines(draft, history_);
   std::vector<MachineIndex> sources;
   for (MachineIndex machine = 0; machine < models.size(); ++machine) {
@@ -179,8 +178,7 @@ void BalancePolicy::balance_sessions(ConfigurationDraft& draft) {
     const std::optional<MoveCandidate> move = find_best_move(
         draft, models, models[machine], [&](SessionAssignment session) { return now >= next_move_times_[session]; });
     if (!move || !start_move(draft, move->host, {move->session}, move->target)) continue;
-    next_move_times_[move->session] =
-        now + std::max(settings.move_interval, static_cast<Duration>(settings.move_interval_share * age));
+    next_move_times_[move->session] = now + std::max(settings.move_interval, static_cast<Duration>(history_duration));
     models[move->target].is_settled = false;
     settle_times_[move->target] = now + kBalanceInterval + kSessionLoadPeriod;
     settle_times_[machine] = now + kSessionLoadPeriod / 2;

@@ -68,9 +68,8 @@ struct ControlSettings {
   std::size_t machines_per_move = 4;
   // A session stays this long after the start of a move, so that its load is measured on its new machine.
   Duration move_interval = 2 * kSessionLoadPeriod;
-  // In shares of the run so far: the period over which loads are averaged, and a longer move_interval.
+  // Of the run so far: the period over which loads are averaged. It also lengthens move_interval.
   double history_share = 0.2;
-  double move_interval_share = 0.5;
   // A wider outage is more likely to end than to be worth the restarts, so it must last for the failure timeout.
   std::size_t max_immediate_exclusion_count = 2;
   // Each new host builds its own books, so a wider spread costs more than it gains.
