@@ -40,6 +40,8 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [event-delivery](decisions/event-delivery.md) | How are events merged? | Sorted batches | 169 to 75 ns on 2,000 instruments |
 | [trailing-windows](decisions/trailing-windows.md) | Must a slow strategy delay others? | Several windows per host. **Partly superseded** by [feed-distribution](decisions/feed-distribution.md) and [shared-books](decisions/shared-books.md) | |
 | [tape-generator](decisions/tape-generator.md) | How is a tape generated in parallel? | Schedule first | 340 ns per message |
+| [feed-at-scale](decisions/feed-at-scale.md) | What lets hosts be a day apart, on 1,000 machines? | Groups of 128, and manifests along a tree | A leader holds 80 MB instead of 280 |
+| [sequencer-and-wide-strategies](decisions/sequencer-and-wide-strategies.md) | What limits a night without commits? | Replicas forward the feed, and a wide strategy gets four machines | 68 MB sent instead of 199 |
 | [packed-feed](decisions/packed-feed.md) | How few bytes can a message take? | Bit-packed deltas, and orders named by their age | 6.7 instead of 8.6 |
 | [feed-by-instrument](decisions/feed-by-instrument.md) | What must a machine receive? | Only its instruments' sections | 42% fewer forwarded bytes |
 | [independent-hosts](decisions/independent-hosts.md) | Must hosts wait for each other? | Not with unicast | Half of the machines end at 21 s instead of 45 |
@@ -100,6 +102,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [profile](decisions/profile.md) | How is a run's time measured? | Open intervals and histograms in shared counters | |
 | [night-profiles](measurements/night-profiles.md) | Where does the night's time go? | The profile after each large change | |
 | [feed-traffic](measurements/feed-traffic.md) | What does a cluster send, and what did each change save? | Over four fifths is the feed | |
+| [multicast-namespaces](measurements/multicast-namespaces.md) | Does a lossy multicast night work on 100 machines? | Yes, as namespaces | The exports of one machine |
 | [host-cost](measurements/host-cost.md) | What do hosts cost on small machines? | The relay and the books | 45% and 42% |
 | [step-profile](measurements/step-profile.md) | What does a step cost now? | See its profile by stage | |
 | [many-machines-as-processes](measurements/many-machines-as-processes.md) | Do connections per machine grow? | Only on the feed's replicas, the coordinator and the controller | 42 on the median machine |

@@ -119,3 +119,26 @@ sequential. Commit 69f7428 prefetches those, the events and the history's two ou
 | 2,000 skewed instruments | 98 | 97 |
 
 Prefetching in the counting sort or the thresholds, a longer distance, and the same prefetches for small books each changed it by under 5%.
+
+## With a night's books
+
+A night has 2 M live orders and slices of 524,288 messages, so each slice finds about four cold orders for every message. `book_building` on 32 M such messages, with the variants running side by side on a loaded machine. Cells are the
+range of three passes, in ns per message; equal code differed by 15%.
+
+| Variant | Books only | Events and index |
+|---|---|---|
+| As it is | 69-81 | 154-177 |
+| Without loading the orders; any array | 76-78; 92-109 | 152-159; 162-188 |
+| Loading only arrays of a quarter of the size | 79-86 | 151-169 |
+| Huge pages for the heap, which has the images here | 65-76 | 133-153 |
+
+| Variant of the copy into the image, six passes | Events and index |
+|---|---|
+| As it is | 114-157 |
+| Non-temporal stores | 114-150 |
+| `memcpy`, and then the links | 133-160 |
+| No copy: the orders go to one warm buffer | 137-158 |
+
+**Wrong guess:** that an image which shares the unchanged orders with its predecessor would halve the cost. The last row bounds that design's gain, and shows none: the time goes to reading the cold book, about 250 bytes per message, and
+skipping that pass only turns it into scattered misses. So none of these was kept. Huge pages would need a setting of the C library in each node's environment, and cost each thread's arena 2 MiB.
+What remains is fewer builders, or [more machines for one strategy](sequencer-and-wide-strategies.md).

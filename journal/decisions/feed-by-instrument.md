@@ -1,3 +1,5 @@
+Partly superseded by [packed-feed.md](packed-feed.md) for the codec, and by [feed-at-scale.md](feed-at-scale.md) for the size of groups.
+
 # Storing and sending the feed by instrument
 
 ## Problem
@@ -76,4 +78,3 @@ the kernel as one buffer. Injected loss still takes single packets of at most 1,
 
 - A restore of books reads whole records from the journal, and decodes only its sections. Through the publisher it would receive an eighth of those bytes.
 - A leader fetches the whole slice, although its group needs about 60% of it.
-- The sequencer still sends three copies. One would need replicas that pass bulk records on to each other.

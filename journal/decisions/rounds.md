@@ -37,7 +37,7 @@ Log writes above 8 KiB then moved to the log thread (642ae68), which was not tim
 ## Rejected and not built
 
 - **Replicas forward bulk records** (f2cb117). The sequencer's machine sent 42 MB instead of 123, but the namespace night took 40 s instead of 6, about 200 ms
-  per slice. The simulation did not show it, and the cause was not isolated. The transfer delay and the sequencer's slow interval both have that length.
+  per slice. The simulation did not show it, and the cause was not isolated. The transfer delay and the sequencer's slow interval both have that length. [A later design](sequencer-and-wide-strategies.md) works.
 - **Compress once.** zstd takes 2.9 of the replicas' 10.7 CPU seconds. Each replica cuts blocks at its own checkpoints, so sharing them needs a new storage
   design. Other levels do not help: -7 saves a tenth of the time and stores 35% more.
 - **Sort records into streams later.** Every read, fence and report would have to settle its stream first. Replicas still apply each record when it arrives.

@@ -137,8 +137,8 @@ class FeedClient::EngineLink final : ReceiverOutput {
 
 FeedClient::FeedClient(JournalStore& store, FeedClientConfig config)
     : config_(std::move(config)),
-      manifest_source_(config_.publisher_source
-                           ? std::shared_ptr<ChunkSource>(config_.publisher_source)
+      manifest_source_(config_.manifest_source
+                           ? config_.manifest_source
                            : std::make_shared<JournalChunkSource>(store, ReadMode::kFollow, config_.first_slice)),
       links_(config_.network.engine_count),
       receive_thread_([this] {

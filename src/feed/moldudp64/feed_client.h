@@ -19,9 +19,11 @@ struct FeedClientConfig {
   std::size_t max_buffer_size = std::size_t{512} << 20;  // For messages beyond the current slice.
   std::function<void(const RecoveredGap&)> on_gap;       // Optional. Called from read_chunks.
   // If set, the network's only engine is a publisher, which sends the selected messages of each slice on request. This
-  // source, which starts at first_slice, then supplies the manifests and the hashes of those messages.
+  // source, which must also be manifest_source, then supplies the hashes of those messages.
   std::shared_ptr<DescribingChunkSource> publisher_source;
   std::uint32_t publisher_index = 0;
+  // Optional. It starts at first_slice, and supplies the manifests instead of the journal.
+  std::shared_ptr<ChunkSource> manifest_source;
 };
 
 // Takes manifests from the journal and messages from the engines, on a receive thread of its own. With a pacing clock,

@@ -96,8 +96,12 @@ std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceInd
     config.publisher_source = std::make_shared<CachedChunkSource>(
         store, directory.get_resolver(Role::kPublisher, config.publisher_index),
         derive_server_key(config.key, ServerKind::kPublisherCache, config.publisher_index), config.first_slice, 1);
+    config.manifest_source = config.publisher_source;
+  } else if (window_index == kMainWindow) {
+    config.first_slice = std::max(first_slice, first_window_base_);
+    config.manifest_source = directory.open_feed(store, ReadMode::kFollow, config.first_slice);
   } else {
-    config.first_slice = window_index == kMainWindow ? std::max(first_slice, first_window_base_) : kNoSlice;
+    config.first_slice = kNoSlice;
   }
   std::function<void(SliceIndex)> wait;
   if (window_index == kMainWindow && !has_ticks_ && !uses_publisher_)
