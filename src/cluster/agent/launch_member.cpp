@@ -287,7 +287,9 @@ void LaunchMember::update_dependencies() {
     if (index && configuration.nodes[*index].machine != client)
       links.insert({client, *index, configuration.nodes[*index].number});
   };
-  for (const auto& [local, remote] : monitor_->list_stalled_connections()) {
+  const bool has_nodes = !ledger_.list_nodes().empty();
+  for (const auto& [local, remote] :
+       has_nodes ? monitor_->list_stalled_connections() : std::vector<StalledConnection>()) {
     add_link(machine_, remote);
     const auto client = std::ranges::find(plan_.agents, remote.address, &Endpoint::address);
     if (client != plan_.agents.end()) add_link(client - plan_.agents.begin(), local);

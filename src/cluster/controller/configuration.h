@@ -53,7 +53,8 @@ struct LaunchSetup {
 };
 
 inline std::size_t count_replicas(const LaunchSetup& setup) {
-  return std::ranges::find(setup.topology, Role::kCoordinator, &NodeSpec::role) - setup.topology.begin();
+  const auto is_replica = [](const NodeSpec& node) { return node.role == Role::kJournal; };
+  return std::ranges::partition_point(setup.topology, is_replica) - setup.topology.begin();
 }
 
 // Why a machine gets no further nodes.

@@ -125,11 +125,12 @@ class Launcher {
     // A launcher that has just attached has not heard from all machines yet.
     const bool is_connecting = (is_attached_ || configuration_.version != 0) &&
                                get_monotonic_time() - start_time_ < setup_.timeouts.get_suspicion_timeout();
+    const std::set<MachineIndex> stopped_machines = tracker_.list_stopped_machines();
     std::set<MachineIndex> machines;
     for (MachineIndex machine = 0; machine < setup_.machines.size(); ++machine) {
       const bool is_expected = is_connecting && (configuration_.version == 0 ||
                                                  configuration_.machines[machine].exclusion < Exclusion::kSilent);
-      if ((is_expected || deployment_->is_reachable(machine)) && !tracker_.has_machine_stopped(machine))
+      if ((is_expected || deployment_->is_reachable(machine)) && !stopped_machines.contains(machine))
         machines.insert(machine);
     }
     return machines;

@@ -115,14 +115,16 @@ bool RunTracker::are_nodes_ready() const {
   return !configuration_.nodes.empty();
 }
 
-bool RunTracker::has_machine_stopped(MachineIndex machine) const {
-  if (machines_.contains(machine) && machines_.at(machine).has_stopped) return true;
-  for (NodeIndex index = 0; index < std::min(count_replicas(plan_.setup), configuration_.nodes.size()); ++index) {
-    if (configuration_.nodes[index].machine == machine &&
-        get_node(index).health.disk_wait >= plan_.setup.timeouts.failure)
-      return true;
+std::set<MachineIndex> RunTracker::list_stopped_machines() const {
+  std::set<MachineIndex> stopped_machines;
+  for (const auto& [index, machine] : machines_) {
+    if (machine.has_stopped) stopped_machines.insert(index);
   }
-  return false;
+  for (NodeIndex index = 0; index < std::min(count_replicas(plan_.setup), configuration_.nodes.size()); ++index) {
+    if (get_node(index).health.disk_wait >= plan_.setup.timeouts.failure)
+      stopped_machines.insert(configuration_.nodes[index].machine);
+  }
+  return stopped_machines;
 }
 
 NodeSummary RunTracker::summarize_node(NodeIndex index) const {

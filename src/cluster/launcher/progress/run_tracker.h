@@ -1,6 +1,8 @@
 // Merges the machines' progress into the status of the whole run.
 #pragma once
 
+#include <set>
+
 #include "cluster/agent/launch_plan.h"
 #include "cluster/agent/machine_progress.h"
 #include "cluster/supervisor/session_counters.h"
@@ -43,8 +45,8 @@ class RunTracker {
   const NodeProgress& find_slowest_live_node() const;
   // Whether each node is ready, or is a replica that the run does without.
   bool are_nodes_ready() const;
-  // Whether the machine's nodes have ended, or one of them cannot because its disk has stalled.
-  bool has_machine_stopped(MachineIndex machine) const;
+  // Returns those whose nodes have ended, or of which one cannot because its disk has stalled.
+  std::set<MachineIndex> list_stopped_machines() const;
 
   // Sets the nodes, the controller and the bottleneck, and advances the progress.
   void update_status(RunStatus& status) const;
