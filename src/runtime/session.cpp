@@ -267,7 +267,12 @@ void Session::recover_inputs(std::uint64_t frontier, std::optional<FrontierDiges
 }
 
 void Session::add_entry(const SessionEntry& entry) {
-  writer_->write_entry(entry);
+  if (!setup_.records_only_outputs) {
+    writer_->write_entry(entry);
+  } else if (std::holds_alternative<VenueCheckpoint>(entry)) {
+    writer_->write_entry(entry);
+    append_record();
+  }
   queue_->add_entry(entry);
   has_unsaved_inputs_ = setup_.wait_for_commits;
 }
@@ -298,6 +303,7 @@ bool Session::deliver_feed_run(Timestamp barrier, std::uint64_t input_limit) {
   FeedRun run = queue_->peek_feed_run(barrier, end_index - first_index, input_digest_);
   if (run.events.empty()) return false;
   run.checksum = feed_checksums_.current;
+  run.needs_digest = !setup_.records_only_outputs || is_recovering_;
   runner_->deliver_feed_run(run, first_index, [&] {
     feed_checksums_.current = run.checksum;
     input_digest_ = run.digest;

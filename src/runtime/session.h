@@ -40,6 +40,9 @@ struct SessionSetup {
   std::uint32_t checkpoint_slices = 0;    // Slices between checkpoints of the strategy; 0 for none.
   StagedRecord* staged_record = nullptr;  // Requires wait_for_commits.
   SessionHandover* handover = nullptr;    // Likewise.
+  // For a predictor: the new records lack reports and valid digests, and each VenueCheckpoint ends one. Requires
+  // !wait_for_commits.
+  bool records_only_outputs = false;
 };
 
 // Runs or resumes the session to its end or halt, and seals its stream. A follower that does not reproduce the stream

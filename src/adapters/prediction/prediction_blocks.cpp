@@ -64,7 +64,7 @@ bool PredictionWriter::add_record(ByteSpan record) {
 
 void PredictionWriter::flush_block() {
   Bytes block = encode_value(kPredictionFormatVersion, end_time_, is_reproducible_);
-  compress_bytes(entries_, 1, block);
+  compress_bytes(entries_, compression_level_, block);
   entries_.clear();
   write_block_(block);
 }

@@ -20,8 +20,10 @@ PredictionBlock decode_prediction_block(ByteSpan encoding);
 // Converts the records of a session stream to encoded blocks.
 class PredictionWriter {
  public:
-  PredictionWriter(bool is_reproducible, std::function<void(ByteSpan)> write_block)
-      : is_reproducible_(is_reproducible), write_block_(std::move(write_block)) {}
+  PredictionWriter(bool is_reproducible, std::function<void(ByteSpan)> write_block, int compression_level = 1)
+      : is_reproducible_(is_reproducible),
+        compression_level_(compression_level),
+        write_block_(std::move(write_block)) {}
 
   // Takes each record after the header. Returns whether it has a checkpoint of the session's venue.
   bool add_record(ByteSpan record);
@@ -30,6 +32,7 @@ class PredictionWriter {
 
  private:
   bool is_reproducible_;
+  int compression_level_;
   std::function<void(ByteSpan)> write_block_;
   Timestamp end_time_ = 0;
   SessionDecoder decoder_;

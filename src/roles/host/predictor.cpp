@@ -35,6 +35,7 @@ enum PredictorDescriptor {
 };
 
 constexpr int kPredictorSendBufferSize = 100 << 10;
+constexpr int kSocketCompressionLevel = -20;  // Nothing stores these blocks.
 
 // A predicted session still commits twice in each slice, so one with few more gains nothing for a second backtest.
 constexpr std::uint64_t kMinCommitsPerSlice = 4;
@@ -128,7 +129,8 @@ class PredictorStore final : public JournalStore {
   std::string session_stream_;
   WorkerPage& page_;
   std::uint64_t committed_count_ = 0;
-  PredictionWriter writer_{/*is_reproducible=*/true, std::bind_front(&PredictorStore::send_block, this)};
+  PredictionWriter writer_{/*is_reproducible=*/true, std::bind_front(&PredictorStore::send_block, this),
+                           kSocketCompressionLevel};
 };
 
 // A session that moves can have two predictors in one run directory.
@@ -297,10 +299,12 @@ void run_predictor_process() {
     return load_confined_strategy(strategy, launch.builds_directory,
                                   confinement.emplace(create_confinement(launch, state)));
   };
-  // Its commits cost nothing, and end a record at each slice.
-  run_simulation(
-      {.header = {launch.config}, .stream = stream, .create_strategy = create_strategy, .wait_for_commits = true},
-      store, slices, monitor);
+  run_simulation({.header = {launch.config},
+                  .stream = stream,
+                  .create_strategy = create_strategy,
+                  .wait_for_commits = false,
+                  .records_only_outputs = true},
+                 store, slices, monitor);
   store.flush_block();
   _exit(0);
 }

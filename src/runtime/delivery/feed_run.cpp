@@ -27,14 +27,15 @@ template <EventHash (*kHashEvent)(const MarketEvent&)>
 
 void FeedRun::record_events(std::span<const Timestamp> times) {
   if (times.empty()) return;
+  count = times.size();
+  time = times.back();
+  next_key = events[count - 1]->key + 1;
+  if (!needs_digest) return;
   if (has_avx2_event_hash()) {
     digest_events_with_avx2(*this, times);
   } else {
     digest_events<hash_event_on_any_cpu>(*this, times);
   }
-  count = times.size();
-  time = times.back();
-  next_key = checksum.end_key;
 }
 
 }  // namespace lomond

@@ -19,6 +19,7 @@ struct FeedRun {
   std::uint64_t digest = 0;
   std::size_t count = 0;
   FeedChecksum checksum;
+  bool needs_digest = true;  // Otherwise `digest` and `checksum` stay unchanged.
 
   Timestamp get_next_time() const { return std::max(time, get_key_time(events[count]->key) + delays[count]); }
 

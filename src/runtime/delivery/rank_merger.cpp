@@ -90,7 +90,9 @@ bool RankMerger::reset_streams(std::span<const EventStream> streams) {
       const std::uint64_t lower_bits = bitmap[word] & ((std::uint64_t{1} << rank % kBitsPerWord) - 1);
       events[prefix_counts[word] + __builtin_popcountll(lower_bits)] = event++;
     }
-    __builtin_prefetch(stream.batch_end + kRanksPerCacheLine);
+    // The next batch has about as many of this stream's events.
+    for (std::size_t offset = 0; offset <= ranks.size(); offset += kRanksPerCacheLine)
+      __builtin_prefetch(stream.batch_end + offset + kRanksPerCacheLine);
     stream = {stream.batch_end, stream.batch_end, event};
   }
 }
