@@ -17,7 +17,7 @@ class ForecastPolicy {
   // For reports that a forecast has supplied, or could have.
   void record_passive_reports(std::size_t count) { report_count_ += count; }
 
-  Duration get_duration(Timestamp time) const { return 4 * std::max(mean_order_interval_, time - last_order_time_); }
+  Duration get_duration(Timestamp time) const { return 8 * std::max(mean_order_interval_, time - last_order_time_); }
   // It stays small for a strategy that answers each fill with an order.
   std::size_t get_max_report_count() const { return 1 + std::max(peak_report_count_ * 3 / 2, 2 * report_count_); }
 
