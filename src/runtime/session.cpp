@@ -370,10 +370,12 @@ void Session::finish_commit() {
   commit_time += get_monotonic_time() - commit_start_time_;
 }
 
-void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEntry& driver_entry) {
+void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEntry& driver_entry, bool is_requested) {
   if (setup_.checkpoint_slices == 0) return;
   const SliceIndex period_index = journal_slice / setup_.checkpoint_slices;
-  if (std::exchange(checkpoint_period_index_, period_index) == period_index) return;
+  const bool is_new_period = std::exchange(checkpoint_period_index_, period_index) != period_index;
+  // A run that would never call on_save must not depend on it.
+  if (!is_new_period && !(is_requested && period_index > 0)) return;
   if (!states_.admit_checkpoint()) return;
   auto runner_state = runner_->save_state();
   if (!runner_state) return;
@@ -393,6 +395,13 @@ void Session::write_checkpoint_if_due(SliceIndex journal_slice, const SessionEnt
   sink_->wait_for_commit();
   append_checkpoint(encoding);
   ++get_counter("checkpoints_written");
+}
+
+std::uint64_t Session::commit_streams() {
+  append_record();
+  sink_->wait_for_commit();
+  if (checkpoint_sink_) checkpoint_sink_->wait_for_commit();
+  return sink_->get_record_count();
 }
 
 // A later worker that halts before it has recovered the record cannot count the delivered reports.

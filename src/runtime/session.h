@@ -70,8 +70,11 @@ class Session {
   void start_commit();
   void finish_commit();
   // Saves the strategy, if it has on_save. driver_entry must hold the driver's whole current state. journal_slice
-  // contains the feed's position, so that checkpoints closely follow those of the books.
-  void write_checkpoint_if_due(SliceIndex journal_slice, const SessionEntry& driver_entry);
+  // contains the feed's position, so that checkpoints closely follow those of the books. After the first period,
+  // is_requested makes one due.
+  void write_checkpoint_if_due(SliceIndex journal_slice, const SessionEntry& driver_entry, bool is_requested);
+  // Commits all entries and checkpoints so far, so that another process can recover them. Returns the record count.
+  std::uint64_t commit_streams();
 
   bool waits_for_commits() const { return setup_.wait_for_commits; }
   InputQueue& get_queue() { return *queue_; }

@@ -43,6 +43,10 @@ class PredictionSource {
  public:
   virtual ~PredictionSource() = default;
 
+  // Whether the source should now continue the session, whose venue is in slice `index`. start_source must follow.
+  virtual bool is_start_due(SliceIndex /*index*/) { return false; }
+  // The blocks will have the outputs that follow the first record_count records of the session's stream.
+  virtual void start_source(std::uint64_t /*record_count*/) {}
   // Returns false while the session, whose venue is in slice `index`, is to run without prediction.
   virtual bool should_predict(SliceIndex /*index*/) { return true; }
   // Returns the next encoded block, valid until the next call, or nullopt at the end. It may throw Error.

@@ -14,6 +14,13 @@ class PredictionReader {
   PredictionReader(const SessionConfig& config, SliceSource& slices, std::unique_ptr<PredictionSource> source,
                    std::size_t max_count = 4096);
 
+  bool is_start_due(SliceIndex venue_slice) { return source_ && source_->is_start_due(venue_slice); }
+  // The session's stream has record_count committed records, which hold order_count orders.
+  void start_source(std::uint64_t record_count, std::uint64_t order_count) {
+    dropped_order_count_ = order_count;
+    source_->start_source(record_count);
+  }
+
   // Returns what follows the orders of `position` within venue_slice, or nullopt if nothing is known to. `time` is the
   // delivery time of the last input. Requires that all orders are answered.
   std::optional<SavedPrediction> read_prediction(const VenueCheckpoint& position, SliceIndex venue_slice,

@@ -83,6 +83,8 @@ bool VenueClient::begin_prediction() {
   if (!prediction_reader_ || is_predicting() || log_.get_first_unanswered_order() != nullptr) return false;
   // A prediction replaces the saved reports, and the venue has yet to reproduce the recovered ones.
   if (speculation_.has_recovered_reports(log_.get_position().report_count)) return false;
+  // Later, a predictor starts at a checkpoint, so that it need not build the books of past slices.
+  if (log_.get_checkpoint().state.empty() && is_predictor_due()) start_predictor();
   std::optional<SavedPrediction> prediction = prediction_reader_->read_prediction(
       log_.get_position(), log_.get_checkpoint().slice_index, session_->get_queue().get_time());
   if (!prediction) return false;
@@ -93,6 +95,14 @@ bool VenueClient::begin_prediction() {
   set_request(0, 0, true);
   save_local_reports();
   return true;
+}
+
+bool VenueClient::is_predictor_due() const {
+  return prediction_reader_ && prediction_reader_->is_start_due(log_.get_checkpoint().slice_index);
+}
+
+void VenueClient::start_predictor() {
+  prediction_reader_->start_source(session_->commit_streams(), log_.get_position().order_count);
 }
 
 void VenueClient::withdraw_prediction() {
@@ -185,7 +195,11 @@ void VenueClient::handle_commit() {
   // A restored session releases the slices before its feed's position. The venue can be behind that position in an
   // exchange that only repeats the last watermark.
   const SliceIndex feed_slice = get_feed_slice();
-  if (checkpoint.slice_index >= feed_slice) session_->write_checkpoint_if_due(feed_slice, *uncommitted_checkpoint_);
+  if (checkpoint.slice_index >= feed_slice) {
+    const bool starts_predictor = is_predictor_due();
+    session_->write_checkpoint_if_due(feed_slice, *uncommitted_checkpoint_, starts_predictor);
+    if (starts_predictor) start_predictor();
+  }
   log_.set_checkpoint(std::move(checkpoint));
   uncommitted_checkpoint_.reset();
   // The previous checkpoint's slice may be released only when no recovery can return to it.

@@ -69,6 +69,8 @@ class VenueClient : public SessionDriver {
   void handle_reply(const ExchangeReply& reply);
   void handle_lost_session(const ExchangeRequest& request);
   void handle_commit();
+  bool is_predictor_due() const;
+  void start_predictor();
   void withdraw_prediction();
   void set_request(Timestamp watermark, Duration forecast_duration, bool is_prediction_new = false);
   void save_local_reports();

@@ -48,30 +48,28 @@ using PredictionBlockSize = std::uint32_t;
 // Memory that a predictor shares with its worker.
 struct PredictorState {
   CallMonitor monitor;
+  std::uint64_t record_count = 0;  // Of the session's stream, when the worker starts the predictor.
   std::array<char, 512> denial{};  // What the strategy attempted, if that has ended the predictor.
 };
 
-// Continues a stream of the journal without storing anything. `on_record` receives each record after the first.
+// Continues a stream of the journal that has record_count records, without storing anything.
 class PredictorSink final : public RecordSink {
  public:
-  PredictorSink(RecordSource& committed_records, std::function<void(ByteSpan)> on_record)
-      : on_record_(std::move(on_record)) {
-    while (const auto record = committed_records.read_record()) add_record(*record);
-  }
+  PredictorSink(std::uint64_t record_count, std::function<void(ByteSpan)> on_record)
+      : record_count_(record_count), on_record_(std::move(on_record)) {}
 
-  void append_record(ByteSpan record) override { add_record(record); }
+  void append_record(ByteSpan record) override {
+    ++record_count_;
+    on_record_(record);
+  }
   void wait_for_commit() override {}
   void seal_stream() override {}
   std::uint64_t get_record_count() const override { return record_count_; }
   bool is_sealed() const override { return false; }
 
  private:
-  void add_record(ByteSpan record) {
-    if (record_count_++ > 0) on_record_(record);
-  }
-
+  std::uint64_t record_count_;
   std::function<void(ByteSpan)> on_record_;
-  std::uint64_t record_count_ = 0;
 };
 
 // Ends where a PredictorSink continues the stream, although the worker's last records may have committed since.
@@ -92,11 +90,12 @@ class BoundedSource final : public RecordSource {
   std::uint64_t remaining_count_;
 };
 
-// Lets the predictor recover the session from its checkpoint and its stream, and sends the worker all their orders.
+// Lets the predictor recover the session from its checkpoint and its stream, and sends the worker the orders that
+// follow the first committed_count records.
 class PredictorStore final : public JournalStore {
  public:
-  PredictorStore(JournalStore& journal, std::string session_stream, WorkerPage& page)
-      : journal_(journal), session_stream_(std::move(session_stream)), page_(page) {}
+  PredictorStore(JournalStore& journal, std::string session_stream, std::uint64_t committed_count, WorkerPage& page)
+      : journal_(journal), session_stream_(std::move(session_stream)), committed_count_(committed_count), page_(page) {}
 
   std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
                                             ReadMode mode) override {
@@ -106,13 +105,15 @@ class PredictorStore final : public JournalStore {
   }
 
   std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass) override {
-    const auto source = journal_.open_source(stream, 0, ReadMode::kCommitted);
-    if (stream != session_stream_) return std::make_unique<PredictorSink>(*source, [](ByteSpan) {});
-    auto sink = std::make_unique<PredictorSink>(*source, [this](ByteSpan record) {
-      if (writer_.add_record(record)) writer_.flush_block();
-    });
-    committed_count_ = sink->get_record_count();
-    return sink;
+    if (stream == session_stream_) {
+      return std::make_unique<PredictorSink>(committed_count_, [this](ByteSpan record) {
+        if (writer_.add_record(record)) writer_.flush_block();
+      });
+    }
+    std::uint64_t record_count = 0;
+    for (const auto source = journal_.open_source(stream, 0, ReadMode::kCommitted); source->read_record();)
+      ++record_count;
+    return std::make_unique<PredictorSink>(record_count, [](ByteSpan) {});
   }
 
   void flush_block() { writer_.flush_block(); }
@@ -127,8 +128,8 @@ class PredictorStore final : public JournalStore {
 
   JournalStore& journal_;
   std::string session_stream_;
+  std::uint64_t committed_count_;
   WorkerPage& page_;
-  std::uint64_t committed_count_ = 0;
   PredictionWriter writer_{/*is_reproducible=*/true, std::bind_front(&PredictorStore::send_block, this),
                            kSocketCompressionLevel};
 };
@@ -158,7 +159,7 @@ class Predictor final : public PredictionSource {
   Predictor(const PredictorLaunch& launch, WorkerPage& page, FileDescriptor page_file)
       : page_(page),
         page_file_(std::move(page_file)),
-        is_needed_(launch.strategy_count <= kMaxSmallRunSize),
+        is_small_run_(launch.strategy_count <= kMaxSmallRunSize),
         directory_(get_predictor_directory(launch)),
         process_(
             loop_, state_.monitor, get_strategy_limits(launch.shape, launch.config.strategy), [](const std::string&) {},
@@ -179,20 +180,29 @@ class Predictor final : public PredictionSource {
     });
   }
 
-  bool should_predict(SliceIndex index) override {
+  bool is_start_due(SliceIndex index) override {
+    if (is_started_) return false;
     if (!first_slice_index_) first_slice_index_ = index;
     const std::uint64_t slice_count = index - *first_slice_index_ + 1;
-    is_needed_ =
-        is_needed_ || commit_count_ - first_commit_count_ > kStartCommitAllowance + kMinCommitsPerSlice * slice_count;
-    return is_needed_;
+    return is_small_run_ ||
+           commit_count_ - first_commit_count_ > kStartCommitAllowance + kMinCommitsPerSlice * slice_count;
   }
+
+  void start_source(std::uint64_t record_count) override {
+    is_started_ = true;
+    state_.record_count = record_count;
+    // The host keeps the worker's slices for the predictor.
+    page_.predictor_end = 0;
+    page_.predictor_low = page_.low.load();
+    if (has_ended_) page_.predictor_low = kMaxSliceCount;
+    write_all(socket_.get(), to_bytes("s"));
+    ++get_counter("started_predictors");
+  }
+
+  bool should_predict(SliceIndex /*index*/) override { return is_started_; }
 
   std::optional<ByteSpan> read_block() override {
     page_.needs_prediction = true;
-    if (!std::exchange(is_started_, true)) {
-      write_all(socket_.get(), to_bytes("s"));
-      ++get_counter("started_predictors");
-    }
     if (pollfd request{socket_.get(), POLLIN}; poll(&request, 1, 0) > 0) {
       page_.needs_prediction = false;
     } else {
@@ -224,6 +234,7 @@ class Predictor final : public PredictionSource {
     } catch (const Error& error) {
       log_error("the predictor has failed: {}", error.what());
     }
+    has_ended_ = true;
     page_.predictor_low = kMaxSliceCount;
     eventfd_write(kHostWakeupDescriptor, 1);
     shutdown(child_socket_.get(), SHUT_WR);
@@ -248,13 +259,14 @@ class Predictor final : public PredictionSource {
   FileDescriptor state_file_ = create_memory_file(sizeof(PredictorState));
   SharedMapping state_mapping_{state_file_.get(), true};
   PredictorState& state_ = *std::construct_at(state_mapping_.get_data<PredictorState>());
-  bool is_needed_;
+  bool is_small_run_;
   Path directory_;
   StrategyProcess process_;
   FileDescriptor socket_;
   FileDescriptor child_socket_;
   Bytes block_;
   bool is_started_ = false;
+  std::atomic<bool> has_ended_ = false;
   const Counter& commit_count_ = get_counter("dependent_commits");
   std::uint64_t first_commit_count_ = commit_count_;
   std::optional<SliceIndex> first_slice_index_;
@@ -278,7 +290,7 @@ void run_predictor_process() {
   const SharedMapping mapping(kPredictorStateDescriptor, true);
   PredictorState& state = *mapping.get_data<PredictorState>();
   CallMonitor& monitor = state.monitor;
-  // The worker sends one byte after its own recovery, and then waits, so its host retains the slices from page->low.
+  // The worker sends one byte in start_source.
   if (char request = 0; TEMP_FAILURE_RETRY(read(kPredictorSocketDescriptor, &request, 1)) != 1) _exit(0);
   const HeapFill heap_fill(monitor, get_name(launch.path));
   const ClusterDirectory directory(launch.shape, launch.key, launch.host_index);
@@ -287,12 +299,10 @@ void run_predictor_process() {
   MeteredSliceSource private_slices(journal_slices, monitor);
   const SharedMapping ring(kRingDescriptor, false);
   const SharedPage<WorkerPage> page{FileDescriptor(kPredictorPageDescriptor)};
-  page->predictor_end = 0;
-  page->predictor_low = page->low.load();
   RingSource slices(*ring.get_data<RingHeader>(), *page, kPredictorWakeupDescriptor, private_slices,
                     {.selection = strategy.symbols, .is_predictor = true});
   const std::string stream = get_session_stream(get_name(launch.path), strategy.name);
-  PredictorStore store(*journal, stream, *page);
+  PredictorStore store(*journal, stream, state.record_count, *page);
   std::optional<Confinement> confinement;
   const auto create_strategy = [&] {
     if (strategy.kind == StrategyKind::kBundled) return load_strategy(strategy, launch.builds_directory);

@@ -20,7 +20,7 @@ struct PredictorLaunch {
 };
 
 // Call it before loading the strategy, whose directory and seccomp filter the process would inherit. The process sleeps
-// until the first read_block, and then recovers the session from its last checkpoint. It has a strategy's limits, and
+// until start_source, and then recovers the session from its last checkpoint. It has a strategy's limits, and
 // ends at a Confinement's denial. However it ends, the source just ends too. Destroying the source kills it.
 std::unique_ptr<PredictionSource> start_predictor(const PredictorLaunch& launch, WorkerPage& page,
                                                   FileDescriptor page_file);

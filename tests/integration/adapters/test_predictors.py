@@ -95,11 +95,12 @@ def test_internet_socket_ends_the_predictor(tmp_path, tape, expected_digests):
 
 
 def test_predictor_of_a_restarted_worker_starts_at_the_checkpoint(tmp_path, tape, expected_digests):
-    """The live worker dies far beyond the 100th trade, where a predictor from on_start would be denied."""
-    text = write_strategies(tmp_path, {"buyer": BUYER.format(action=f"""
-        if process == "predict" and "-live-buyer/" in os.getcwd() and os.path.exists("{tmp_path}/killed"):
-            os.mkdir("{tmp_path}/repeated")
+    """The live worker dies at the 200th trade. A predictor that repeated an earlier one would be denied."""
+    text = write_strategies(tmp_path, {"buyer": BUYER.format(action=f"""pass
     def on_book_update(self, context, event):
+        if self.trade_count < 200 and "-live-buyer/" in os.getcwd() and os.path.exists("{tmp_path}/killed"):
+            if open("/proc/self/comm").read() == "lomond-predict\\n":
+                os.mkdir("{tmp_path}/repeated")
         if self.trade_count == 200 and open("/proc/self/comm").read() == "lomond-live\\n":
             if not os.path.exists("{tmp_path}/killed"):
                 os.mkdir("{tmp_path}/killed")

@@ -25,7 +25,7 @@ class StampDriver final : public SessionDriver {
       session_->add_entry(last_stamp_ = {time, time - kMillisecond});
       session_->deliver_inputs(kNever);
       // The driver entry is unused, because the checkpoint itself holds last_stamp_.
-      session_->write_checkpoint_if_due(session_->get_queue().get_feed().get_slice_index(), {});
+      session_->write_checkpoint_if_due(session_->get_queue().get_feed().get_slice_index(), {}, false);
     }
     while (session_->deliver_inputs(kNever)) {
     }
