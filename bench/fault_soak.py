@@ -14,21 +14,26 @@ import time
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
+from machine_network import MachineNetwork, enter_private_network  # noqa: E402
+from promises.changing_run import STEPS, ChangingRun, draw_changing_scenario  # noqa: E402
 from promises.checker import Checker  # noqa: E402
 from promises.cluster import BUILD_DIRECTORY, PROGRAM, send_signal  # noqa: E402
+from promises.itch_tape import Tape  # noqa: E402
 from promises.machine_run import draw_machine_scenario, inject_machine_faults, start_machine_run  # noqa: E402
 from promises.recorded_run import RecordedRun, generate_tape  # noqa: E402
 from promises.scenario import (Scenario, draw_large_scenario, draw_scenario,  # noqa: E402
                                draw_scenario_without_replica_restarts)
 
 COUNTERS = ["faults_injected", "node_restarts", "worker_restarts", "machines_excluded", "controller_changes",
-            "predicted_steps", "failed_predictions"]
+            "predicted_steps", "failed_predictions", "sessions_handed_over", "journal_stream_moves",
+            "journal_confirmed_extents", "checkpoints_restored"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -39,6 +44,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--directory", type=Path, default=BUILD_DIRECTORY / "soak", help="keeps the failed runs")
     parser.add_argument("--large", action="store_true", help="65 strategies; needs 16 cores to cover dedicated cores")
+    parser.add_argument("--machines", type=int, help="the size of a cluster whose machines join, leave and fail")
+    parser.add_argument("--steps", nargs="+", choices=STEPS, help="with --machines; by default, five random ones")
     parser.add_argument("--predict", choices=["earlier_run", "predictor"], help="the source of predicted orders")
     parser.add_argument("--reference-program", type=Path, action="append", default=[PROGRAM],
                         help="another build of lomond, whose run without faults must give the same bytes")
@@ -70,6 +77,8 @@ def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, to
     if uses_machines:
         draw_small_scenario = draw_machine_scenario
     scenario = replace((draw_large_scenario if arguments.large else draw_small_scenario)(seed, clock), seed=seed)
+    if arguments.machines:
+        scenario = draw_changing_scenario(seed)
     reference_scenario = Scenario(seed, cluster={"slice_messages": 5000}, strategies=scenario.strategies)
     references = []
     for index, program in enumerate(arguments.reference_program):
@@ -80,7 +89,9 @@ def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, to
         scenario.prediction_directory = reference_run.output_directory
     elif arguments.predict == "predictor":
         scenario.cluster["predictor"] = True
-    totals[f"{clock}_clock_runs"] += 1
+    totals[f"{scenario.clock}_clock_runs"] += 1
+    if arguments.machines:
+        return check_changing_cluster(arguments, directory / "faults", tape, scenario, references, totals)
     if uses_machines:
         totals["machine_runs"] += 1
         with start_machine_run(directory / "faults", tape, scenario) as machine_run:
@@ -104,6 +115,17 @@ def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, to
                 interrupt_workers(run, generator)
         run.finish_run()
     return check_run(run, references, totals)
+
+
+def check_changing_cluster(arguments: argparse.Namespace, directory: Path, tape: Tape, scenario: Scenario,
+                           references: list[Checker], totals: Counter[str]) -> list[str]:
+    if not enter_private_network():
+        raise OSError("this system refuses network namespaces")
+    directory.mkdir()
+    with closing(MachineNetwork(directory)) as network, ChangingRun(network, tape, scenario, arguments.machines) as run:
+        run.execute_steps(arguments.steps or run.generator.choices(list(STEPS), k=5))
+        totals.update(run.totals)
+        return run.violations or check_run(run, references, totals)
 
 
 def check_run(run: RecordedRun, references: list[Checker], totals: Counter[str]) -> list[str]:

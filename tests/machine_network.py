@@ -46,6 +46,7 @@ class MachineNetwork:
         self.agents = {}
         self.holders = {}  # Each keeps a namespace alive.
         self.variables = []  # NAME=VALUE entries for the environment of the agents.
+        self.planted_bug = None
         self.wrappers = {}  # By machine number, a command that runs its agent.
         run_shell("ip link add bridge0 up address 02:00:00:00:01:00 type bridge mcast_snooping 0;"
                   "ip addr add 192.0.2.100/24 dev bridge0")
@@ -69,7 +70,7 @@ class MachineNetwork:
         run_shell(f"ip addr add 192.0.2.{number}/24 dev eth0; ip link set eth0 up", self.get_prefix(number))
         self.agents[number] = start_program(
             "node", "--cluster", self.cluster_file, "--name", f"machine{number}", "--data-directory",
-            self.directory / f"data{number}", stderr=None,
+            self.directory / f"data{number}", stderr=None, planted_bug=self.planted_bug,
             prefix=[*self.get_prefix(number), *self.wrappers.get(number, []), "env", *self.variables])
 
     def power_off_machine(self, number):

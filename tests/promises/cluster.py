@@ -85,7 +85,7 @@ class Cluster:
         self.log_path = directory / "launcher.log"
         self.gate = Gate(self.recording_directory)
         self._planted_bug = planted_bug
-        self._program = program
+        self._program = BUILD_DIRECTORY / "lomond_with_bugs" if planted_bug else program
         self._spec_path = directory / "run.toml"
         self._spec_path.write_text(spec)
         self.start_cluster()
@@ -97,13 +97,12 @@ class Cluster:
         self.kill_cluster()
 
     def start_cluster(self, prefix: Sequence[str | Path] = ()) -> None:
-        program = BUILD_DIRECTORY / "lomond_with_bugs" if self._planted_bug else self._program
         variables = {"LOMOND_PLANTED_BUG": self._planted_bug,
                      "LOMOND_RECORDING_DIRECTORY": str(self.recording_directory)}
         with self.log_path.open("a") as log:
             self._launcher = subprocess.Popen(
-                [*prefix, program, "run", self._spec_path, "--output", self.output_directory, *self.launcher_arguments],
-                stdout=log, stderr=log, env={**os.environ, **variables})
+                [*prefix, self._program, "run", self._spec_path, "--output", self.output_directory,
+                 *self.launcher_arguments], stdout=log, stderr=log, env={**os.environ, **variables})
 
     def has_exited(self) -> bool:
         return self._launcher.poll() is not None

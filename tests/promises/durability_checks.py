@@ -7,7 +7,7 @@ from pathlib import Path
 from promises.encoding import hash_bytes
 from promises.itch_tape import Tape, get_partition
 from promises.recording import FILLED, NO_LIMIT, Feed, Report, Row, SetTimer, Timer
-from promises.replica_disks import read_saved_records
+from promises.replica_disks import read_saved_chains
 from promises.scenario import Scenario, Strategy
 from promises.stream_formats import SavedSession, decode_manifest, decode_session
 
@@ -83,12 +83,15 @@ def check_saved_inputs(sessions: dict[str, list[Row]], journal_directory: Path, 
     sources = {stream: stream.replace(path, source_path, 1) for stream in sessions
                for path, source_path in SOURCE_PATHS.items() if stream.startswith(f"{path}/")}
     feed_streams = {MANIFEST_STREAM, *map(get_chunk_stream, set(map(get_partition, tape.frames)))}
-    records = read_saved_records(journal_directory, {*sources.values(), *feed_streams}, copy_count)
+    chains = read_saved_chains(journal_directory, {*sources.values(), *feed_streams}, copy_count)
     last_keys = [next((row.key for row in reversed(rows) if isinstance(row, Feed)), 0) for rows in sessions.values()]
-    yield from check_saved_feed(records, tape, max(last_keys))
+    yield from check_saved_feed({stream: max(chains[stream], key=len) for stream in feed_streams}, tape,
+                                max(last_keys, default=0))
     callback_indices = {strategy.name: find_callback_indices(tape, strategy) for strategy in scenario.strategies}
     for stream, source in sources.items():
         has_stamps = scenario.clock == "wall" and source.startswith("live")
-        indices = iter(callback_indices[stream.partition("/")[2]])
-        for violation in check_saved_session(sessions[stream], decode_session(records[source]), has_stamps, indices):
+        indices = callback_indices[stream.partition("/")[2]]
+        results = (list(check_saved_session(sessions[stream], decode_session(records), has_stamps, iter(indices)))
+                   for records in chains[source])
+        for violation in min(results, key=len):
             yield f"{violation} ({stream})"

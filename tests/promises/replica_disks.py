@@ -121,13 +121,29 @@ def find_common_prefix(copies: tuple[list[bytes], ...]) -> list[bytes]:
     return [records[0] for records in takewhile(lambda records: len(set(records)) == 1, zip(*copies))]
 
 
+def read_saved_chains(journal_directory: Path, streams: Collection[str],
+                      copy_count: int) -> dict[str, list[list[bytes]]]:
+    """Returns each stream's longest prefixes that are intact and equal on copy_count disks. A stream has several if it
+    was recomputed. The directories NAME@MACHINE of one machine count as one disk."""
+    replicas = [(directory.name.rpartition("@")[2], read_replica(directory, streams))
+                for directory in journal_directory.iterdir()]
+
+    def read_chains(extent: str) -> list[list[bytes]]:
+        copies = [(disk, replica[extent]) for disk, replica in replicas if replica[extent]]
+        prefixes = [find_common_prefix(tuple(records for _, records in quorum))
+                    for quorum in combinations(copies, copy_count) if len(dict(quorum)) == copy_count]
+        longest: list[list[bytes]] = []
+        for prefix in sorted(prefixes, key=len, reverse=True):
+            if all(records[:len(prefix)] != prefix for records in longest):
+                longest.append(prefix)
+        return [chain for records in longest or [[]] for chain in (
+            [records[:-1] + rest for rest in read_chains(records[-1].decode())]
+            if records and isinstance(records[-1], Link) else [records])]
+
+    return {stream: read_chains(stream) for stream in streams}
+
+
 def read_saved_records(journal_directory: Path, streams: Collection[str], copy_count: int) -> dict[str, list[bytes]]:
-    """Returns the longest prefix of each stream that is intact and equal on copy_count disks."""
-    replicas = [read_replica(directory, streams) for directory in journal_directory.iterdir()]
-
-    def read_chain(extent: str) -> list[bytes]:
-        copies = [replica[extent] for replica in replicas if replica[extent]]
-        records: list[bytes] = max(map(find_common_prefix, combinations(copies, copy_count)), key=len, default=[])
-        return records[:-1] + read_chain(records[-1].decode()) if records and isinstance(records[-1], Link) else records
-
-    return {stream: read_chain(stream) for stream in streams}
+    """Returns the longest of each stream's chains."""
+    chains = read_saved_chains(journal_directory, streams, copy_count)
+    return {stream: max(chains[stream], key=len) for stream in streams}
