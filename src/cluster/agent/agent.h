@@ -3,10 +3,10 @@
 
 #include <stop_token>
 
-#include "cluster/agent/launch_files.h"
+#include "cluster/agent/files/launch_files.h"
+#include "cluster/agent/files/output_files.h"
 #include "cluster/agent/launch_plan.h"
-#include "cluster/agent/machine_progress.h"
-#include "cluster/agent/output_files.h"
+#include "cluster/agent/meters/machine_progress.h"
 #include "cluster/agent/transport/relay_router.h"
 #include "cluster/controller/peer_messages.h"
 

@@ -1,10 +1,10 @@
 // This machine's part in one launch: it makes its nodes match the configuration, and reports their health and progress.
 #pragma once
 
-#include "cluster/agent/node_ledger.h"
+#include "cluster/agent/meters/node_ledger.h"
+#include "cluster/agent/meters/session_load_meter.h"
 #include "cluster/agent/pace_meter.h"
 #include "cluster/agent/platform.h"
-#include "cluster/agent/session_load_meter.h"
 #include "cluster/controller/control_peer.h"
 
 namespace lomond {

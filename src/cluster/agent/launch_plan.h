@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/agent/directory_claims.h"
+#include "cluster/agent/files/directory_claims.h"
 #include "cluster/supervisor/control_messages.h"
 
 namespace lomond {

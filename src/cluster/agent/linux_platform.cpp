@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "base/parallel.h"
-#include "cluster/agent/load_meter.h"
+#include "cluster/agent/meters/load_meter.h"
 #include "cluster/agent/platform.h"
 #include "cluster/supervisor/supervisor.h"
 #include "journal/directory/replica_markers.h"

@@ -4,7 +4,7 @@
 #include "base/log.h"
 #include "book/selection_union.h"
 #include "cluster/agent/credentials.h"
-#include "cluster/agent/launch_files.h"
+#include "cluster/agent/files/launch_files.h"
 #include "cluster/agent/launch_member.h"
 #include "cluster/controller/first_configuration.h"
 #include "cluster/controller/recomputation.h"

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/agent/launch_plan.h"
-#include "cluster/agent/machine_progress.h"
+#include "cluster/agent/meters/machine_progress.h"
 #include "cluster/launcher/cluster_layout.h"
 
 namespace lomond {

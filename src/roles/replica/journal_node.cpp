@@ -1,6 +1,6 @@
 // A journal replica, or the server of its files for a reader.
 #include "base/log.h"
-#include "cluster/agent/launch_files.h"
+#include "cluster/agent/files/launch_files.h"
 #include "io/directory_guard.h"
 #include "io/network/server_key.h"
 #include "io/scheduler/busy_poller.h"

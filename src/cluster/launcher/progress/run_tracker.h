@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cluster/agent/launch_plan.h"
-#include "cluster/agent/machine_progress.h"
+#include "cluster/agent/meters/machine_progress.h"
 #include "cluster/supervisor/session_counters.h"
 #include "telemetry/profile_analysis.h"
 #include "telemetry/run_status.h"

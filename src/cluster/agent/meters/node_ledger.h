@@ -1,7 +1,7 @@
 // Accumulates what a machine's nodes report during one launch.
 #pragma once
 
-#include "cluster/agent/machine_progress.h"
+#include "cluster/agent/meters/machine_progress.h"
 #include "cluster/supervisor/session_counters.h"
 
 namespace lomond {

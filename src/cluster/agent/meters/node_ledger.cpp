@@ -1,4 +1,4 @@
-#include "cluster/agent/node_ledger.h"
+#include "cluster/agent/meters/node_ledger.h"
 
 #include "base/planted_bug.h"
 

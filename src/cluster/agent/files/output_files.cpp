@@ -1,4 +1,4 @@
-#include "cluster/agent/output_files.h"
+#include "cluster/agent/files/output_files.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>

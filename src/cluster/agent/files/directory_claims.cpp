@@ -1,4 +1,4 @@
-#include "cluster/agent/directory_claims.h"
+#include "cluster/agent/files/directory_claims.h"
 
 #include <fcntl.h>
 #include <sys/utsname.h>

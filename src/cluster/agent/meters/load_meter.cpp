@@ -1,4 +1,4 @@
-#include "cluster/agent/load_meter.h"
+#include "cluster/agent/meters/load_meter.h"
 
 #include <fstream>
 #include <iterator>

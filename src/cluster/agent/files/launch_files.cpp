@@ -1,4 +1,4 @@
-#include "cluster/agent/launch_files.h"
+#include "cluster/agent/files/launch_files.h"
 
 #include <charconv>
 

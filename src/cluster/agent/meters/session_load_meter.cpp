@@ -1,4 +1,4 @@
-#include "cluster/agent/session_load_meter.h"
+#include "cluster/agent/meters/session_load_meter.h"
 
 #include <cmath>
 
