@@ -124,7 +124,9 @@ def main() -> int:
     parser.add_argument("--unshared", action="store_true", help=argparse.SUPPRESS)
     arguments, night_options = parser.parse_known_args()
     if not arguments.unshared:
-        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--unshared"])
+        # Agents scan the TCP hash table. The inner namespace gets one of a small machine's size.
+        script = 'sysctl -q net.ipv4.tcp_child_ehash_entries=32768; exec unshare --net "$@"'
+        os.execvp("unshare", ["unshare", "--net", "sh", "-c", script, "sh", sys.executable, *sys.argv, "--unshared"])
     with ExitStack() as stack:
         status = run_on_processes(arguments, night_options, stack)
     return status

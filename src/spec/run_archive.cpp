@@ -7,6 +7,7 @@
 #include "base/diagnostic.h"
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "io/mapped_file.h"
 #include "io/network/channel.h"
 #include "journal/directory/directory_store.h"
 #include "spec/remote_run_index.h"
@@ -111,8 +112,9 @@ void check_no_new_rejection(const RunSpec& stored, const RunSpec& requested, con
 void inherit_program_hash(std::uint64_t hash) { inherited_program_hash = hash; }
 
 std::uint64_t get_program_hash() {
-  static const std::uint64_t hash =
-      inherited_program_hash ? *inherited_program_hash : hash_bytes(to_bytes(read_file("/proc/self/exe")));
+  static const std::uint64_t hash = inherited_program_hash
+                                        ? *inherited_program_hash
+                                        : hash_bytes(to_bytes(MappedFile("/proc/self/exe").get_content()));
   return hash;
 }
 
