@@ -32,7 +32,7 @@ hosts then had those books twice. On a small machine that strategy now holds bac
 
 | Question | Options | Choice |
 |---|---|---|
-| How do runs share a machine? | A share per run; a share per host | Per host, of all runs. It also covers the hosts that handovers add, for which the shares of three did not suffice. The agent writes the share to the node table, and windows and engine copies read it for each slice |
+| How do runs share a machine? | A share per run; a share per host | Per host, of all runs. It also covers the hosts that handovers add, for which the shares of three did not suffice. The agent writes the share to the node table, and windows and engine copies read it for each slice. A ring returns its last pages once its share has fallen |
 | What shows a shortage? | The kernel's pressure stalls; available memory | Available memory of the machine and its cgroups. Without swap, stalls begin only shortly before the kill |
 | What moves? | One session; a host | The largest host that fits. Most of the memory is a host's books and slices, which one session's departure does not free |
 | Where to? | The least loaded machine; the one with most memory | The latter, and only if twice the reserve remains, so that a host that is too large everywhere stays where it is |
@@ -42,6 +42,6 @@ No run was timed with and without these changes.
 ## Not built
 
 - Books are outside the budget. Four builders of all instruments take about 250 MiB each at this depth.
-- A ring does not return pages, and a publisher's cache keeps its first size. A second run therefore adds up to half of the first one's caches.
+- A publisher's cache keeps the size of its start.
 - A host is not split, and a finished one keeps its memory until the run ends. A local run only has the fixed shares.
 - A handover needs the source to survive until the successor has caught up. If the kernel kills it sooner, it restarts, and moves by force after five kills.

@@ -1,5 +1,6 @@
 #include "adapters/ring/ring_writer.h"
 
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include "base/codec.h"
@@ -54,6 +55,7 @@ void RingWriter::reserve_memory(std::size_t size) {
 }
 
 void RingWriter::allocate_pages(std::size_t end_offset) {
+  if (allocated_end_ < end_offset) growth_budget_ = get_memory_budget();
   for (; allocated_end_ < end_offset; allocated_end_ += kHugePageSize) mapping_.allocate_huge_page(allocated_end_);
 }
 
@@ -78,6 +80,17 @@ void RingWriter::free_range(std::size_t offset, std::size_t size) {
     range->second += next->second;
     next = free_ranges_.erase(next);
   }
+  if (get_memory_budget() < growth_budget_) release_pages();
+}
+
+// Only after the budget has fallen. A ring that must exceed its budget would otherwise fault its pages in again and
+// again.
+void RingWriter::release_pages() {
+  const auto [free_offset, free_size] = *free_ranges_.rbegin();
+  const std::size_t end = align_size(std::max(free_offset, sizeof(RingHeader) + get_memory_budget()), kHugePageSize);
+  if (free_offset + free_size != size_ || end >= allocated_end_) return;
+  madvise(mapping_.get_data() + end, allocated_end_ - end, MADV_REMOVE);
+  allocated_end_ = end;
 }
 
 void RingWriter::store_listings(std::span<const Listing> listings) {

@@ -50,6 +50,7 @@ class RingWriter {
  private:
   void allocate_pages(std::size_t end_offset);
   void free_range(std::size_t offset, std::size_t size);
+  void release_pages();
 
   std::size_t size_;
   std::function<std::size_t()> get_budget_;
@@ -60,7 +61,8 @@ class RingWriter {
   std::size_t listing_count_ = 0;
   // Sizes by offset. First fit keeps reusing the same pages, which workers have already mapped.
   std::map<std::size_t, std::size_t> free_ranges_;
-  std::size_t allocated_end_;  // The file has no memory from this offset on.
+  std::size_t allocated_end_;      // The file has no memory from this offset on.
+  std::size_t growth_budget_ = 0;  // The budget when allocated_end_ last grew.
 };
 
 // Stores slices that have one part per shard. Shards have disjoint partitions, and each adds its parts in order, from a

@@ -1,6 +1,7 @@
 #include "adapters/ring/ring_writer.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <deque>
 
@@ -118,6 +119,32 @@ TEST(RingWriter, RefusesASliceThatWouldOverwriteTheDescriptorOfARetainedOne) {
   const RingWriter ring;
   ring.publish_slice(kMainWindow, {kMaxRetainedSlices - 1}, kMaxRetainedSlices - 1);
   EXPECT_THROW(ring.publish_slice(kMainWindow, {kMaxRetainedSlices}, kMaxRetainedSlices), Error);
+}
+
+TEST(RingMemoryTest, ReturnsPagesOnlyAfterItsBudgetHasFallen) {
+  constexpr std::size_t kBlockSize = 4 * kHugePageSize;
+  std::size_t budget = 4 * kBlockSize;
+  RingWriter ring([&] { return budget; });
+  const auto count_resident_blocks = [&] {
+    struct stat status{};
+    fstat(ring.get_descriptor(), &status);
+    return static_cast<std::size_t>(status.st_blocks) * 512 / kBlockSize;
+  };
+  const auto allocate_blocks = [&](std::size_t count) {
+    std::vector<RingBlock> blocks;
+    while (blocks.size() < count)
+      std::fill_n(blocks.emplace_back(ring.allocate_block(kBlockSize)).get(), kBlockSize, 7);
+    return blocks;
+  };
+  allocate_blocks(6);
+  EXPECT_EQ(count_resident_blocks(), 6);
+  std::vector<RingBlock> blocks = allocate_blocks(4);
+  budget = kBlockSize;
+  blocks.pop_back();
+  EXPECT_EQ(count_resident_blocks(), 3);
+  EXPECT_EQ(blocks.back().get()[kBlockSize - 1], 7);
+  blocks.clear();
+  EXPECT_EQ(count_resident_blocks(), 1);
 }
 
 }  // namespace
