@@ -54,6 +54,36 @@ the sessions of lost writers halt for good. Both still wait two `failure_timeout
 
 **The questions:** what do the loss of one machine, a tenth, a zone and a third cost now, how long do sessions elsewhere stall, how long until three copies exist, and does a run survive the replacement of every worker?
 
+100 one-core machines in four zones and a launcher with 8 cores ran `night.py --scale 0.03 --seed 7611 --no-kills --hashes`, with 8074df6 and the change of 4c83155. A partition cut the machines off shortly after 15% of the tape.
+One run each. Every verdict was correct, and each hash of all exports was `2931151e0bf98eca`. A stall is a `live` session's longest, sampled every 250 ms or less often.
+
+| Lost machines | Last seal, s | Last verdict, s | Three copies after, s | Groups rebuilt | Strategies recomputed | Stall of the sessions that did not restart: median, p90, maximum, s | Of the others: median, s |
+|---|---|---|---|---|---|---|---|
+| None | 51.2 | 52.1 | | 0 | 0 | 0.8, 1.4, 3.1 | |
+| A random 10 | 52.8 | 62.2 | 4.1 | 2, one with feed streams | 12 | 1.0, 2.1, 2.9 | 4.5 |
+| One zone: 25 | 57.8 | 59.1 | 5.1 | 0 | 0 | 0.8, 1.4, 4.3 | 7.7 |
+| A random 33 | 64.1 | 78.1 | 21.2 | 10, of which some had no survivor | 96 | 2.1, 2.3, 30.5 | 10.2 |
+
+The [earlier runs](lost-replicas.md#on-100-one-core-machines) needed 22 and 28 s for three copies. A tenth now delays the last seal by 1.6 s, but the last verdict by 10 s: after any rebuild, all verdicts wait for the last session. **That is the next thing to fix.**
+The run without a fault excluded three machines as slow, and its stalls already exceed 1 s. So these machines cannot show whether one lost or slow machine costs the others less than that.
+
+**The replacement failed to finish in the time that it had.** With the same night on 30 workers, one was added and one got SIGTERM every 2.5 s. Every departure took the full 20 s, so eight overlapped, and their sessions moved by force.
+The slowest session stood at 12% from 20 s to 140 s, and the run was at 33% and advancing when it was ended after 150 s. The three machines with the feed's only group were saturated, at 6 to 13 runnable processes, while the others waited half of the time.
+The likely cause is that every follower and moved replay reads the feed from its start, from that one group, and that hosts split until they had names above `host-1200`. It needs a limit on followers that read old slices, and fewer parts per departure.
+
+## In network namespaces
+
+`bench/machine_loss.py --workers 12 --scale 0.01 --strategies 36 --engines 6 --seed 7601 --hashes` on 10 to 12 cores of a loaded machine, one run each. All hashes were equal.
+
+| Fault | Three copies after, s | Stall of the `live` sessions that did not restart: median, maximum, s |
+|---|---|---|
+| None | | 0.42, 0.77 |
+| One machine | 2.6 | 0.53, 0.96; for `sim`, 0.60, 1.11 |
+| One zone | 3.4 | 0.51, 0.75 |
+| 3, 4 and 5 machines, with the night's kills, and one rebuild each | 2.7, 3.2, 2.6 | 0.33, 1.26; 0.49, 0.90; 0.34, 1.78 |
+
+Six runs that lost 3 of 7 workers all finished, one through a new launch. At `--scale 0.04`, all 8 workers were replaced, each after the previous one had exited, in 0.4 to 11.7 s each. That gave no restart, and the hash of a run without faults.
+
 ## Not built
 
 - A follower that checks the survivor against what it has read. It would spare the replays of living writers their restart.
