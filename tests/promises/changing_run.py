@@ -119,6 +119,16 @@ class ChangingRun(RecordedRun):
             self._lose_machine(number)
         self._wait_for_recovery()
 
+    def lose_controller(self) -> None:
+        """A tenth of the machines fail with it, so in a large cluster some control relays do."""
+        numbers = set(self.generator.sample(sorted(self._members), len(self._members) // 10))
+        if controller := self.read_status().get("controller"):
+            numbers.add(int(controller.removeprefix("machine")))
+        for number in numbers:
+            self._lose_machine(number)
+        time.sleep(2)
+        self._wait_for_recovery()
+
     def lose_group(self) -> None:
         """The third machine is cut off first, so that it lacks the last commits. It usually returns."""
         groups = defaultdict(list)
@@ -276,5 +286,6 @@ class ChangingRun(RecordedRun):
 
 
 STEPS = {step.__name__: step for step in (
-    ChangingRun.replace_machine, ChangingRun.lose_host, ChangingRun.lose_group, ChangingRun.pause_replicas,
-    ChangingRun.kill_processes, ChangingRun.slow_down_host, ChangingRun.break_link, ChangingRun.lose_power)}
+    ChangingRun.replace_machine, ChangingRun.lose_host, ChangingRun.lose_controller, ChangingRun.lose_group,
+    ChangingRun.pause_replicas, ChangingRun.kill_processes, ChangingRun.slow_down_host, ChangingRun.break_link,
+    ChangingRun.lose_power)}
