@@ -128,6 +128,7 @@ def test_group_is_rebuilt_after_two_machines_return_with_empty_disks(network, ta
     finish_program(launcher)
     assert digest_exports(output_directory) == expected_digests
     assert "may have lost commits" in annotations.read_text()
+    assert list_recomputed_events(output_directory) == [None] * 3
 
 
 def test_replica_that_returns_in_a_later_launch_keeps_but_ignores_the_first_attempt(network, tape, expected_digests):
