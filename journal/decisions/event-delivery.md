@@ -89,6 +89,21 @@ In profiles of 0.5% of a night on three loaded cores, the replays' merging, deli
 Ranks were first rejected on an estimate of 4 ns, since a sort remains for the other readers. The baseline's profile then showed that the other changes
 had gained only 1.3x.
 
+### A separate digest loop
+
+The one loop kept its state in memory, because any callback could change it or throw, and had about 105 instructions. The callbacks' loop now keeps it in registers and only stores the delivery times. A second loop digests the consumed
+events, with two 256-bit carry-less multiplications where the processor has them. Three programs ran `adapters_delivery` at the same time on one core; a cell is the median of three, in ns per event.
+
+| Build | 4 instruments | 20 | 160 | 2,000 |
+|---|---|---|---|---|
+| One loop | 21.6 | 22.7 | 23.9 | 36.3 |
+| Two loops, with 512-bit multiplications | 17.4 | 19.9 | 24.4 | 44.8 |
+| **Two loops, with 256-bit multiplications** | **18.7** | **18.8** | **23.1** | **44.2** |
+
+Another such run, with 512 bits, had 4, 8 and 2% less for the first three columns, and 11% more for the last. So the night's typical subscriptions gain, and a subscriber of the whole tape, whose loads no longer overlap the digest, loses.
+With 128-bit multiplications the two loops took as long as the one in a night. Of the callbacks' loop, a third is now the mispredicted branch on a new best price, and a fifth waits for memory. A lazy valuation would remove
+that branch, but the strategy's own test of the prices would then be mispredicted instead.
+
 ### Earlier rules
 
 The loop knows no earlier rule. A reader converts the events of normalization 1 (`converted_slices.cpp`), repeats that version's rare callbacks
