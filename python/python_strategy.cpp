@@ -251,6 +251,17 @@ void scan_imports(PythonScript& script) {
   for (const py::handle name : result[1]) script.expected_packages.push_back(name.cast<std::string>());
 }
 
+// os.environ is a copy from the template's start, but the loader has since set variables such as PWD and TMPDIR.
+void reload_environment() {
+  const py::dict variables;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text(*entry);
+    if (const std::size_t name_size = text.find('='); name_size != 0 && name_size != std::string_view::npos)
+      variables[py::bytes(text.substr(0, name_size))] = py::bytes(text.substr(name_size + 1));
+  }
+  py::module_::import("os").attr("environb").attr("update")(variables);
+}
+
 Strategy* load_script(PythonScript& script, const Parameters& parameters) {
   if (template_startup_modules != nullptr) PyOS_AfterFork_Child();
   const std::set<std::string> startup_modules =
@@ -258,7 +269,10 @@ Strategy* load_script(PythonScript& script, const Parameters& parameters) {
   pthread_atfork(nullptr, nullptr, [] { is_forked_child = true; });
   PyEval_SaveThread();
   run_python([&] {
-    if (template_startup_modules != nullptr) get_loader_function("_reseed_generators")();
+    if (template_startup_modules != nullptr) {
+      get_loader_function("_reseed_generators")();
+      reload_environment();
+    }
     get_loader_function("_package_watcher")
         .attr("watch_names")(script.expected_packages, py::cpp_function(script.on_package_use));
   });
