@@ -39,7 +39,7 @@ and ran the starter's quoter, a spawned pool and pandas beside Debian's 3.11 in 
 
 ## Not built
 
-- Predictors and `diff` start their interpreters without a template.
+- `diff` starts its interpreters without a template.
 - The checks of different scripts share nothing, because only a constructor shows a script's libraries.
 - A run records the interpreter's path and the imported packages' hashes, but not its version.
 - Python 3.13 is untested; Debian's pybind11 2.10 predates it.

@@ -41,7 +41,6 @@ CommandRegistration register_process(const char* name, void (*run_process)()) {
 [[maybe_unused]] const std::array kProcesses{register_process("internal-node", run_node_process),
                                              register_process("internal-template", run_worker_process),
                                              register_process(kReaperCommand, run_reaper_process),
-                                             register_process("internal-predictor", run_predictor_process),
                                              register_process("internal-check", run_strategy_check_process),
                                              register_process(kCheckTemplateCommand, run_check_template_process),
                                              register_process(kTapeTaskCommand, run_tape_task),

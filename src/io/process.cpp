@@ -115,9 +115,13 @@ ChildProcess::ChildProcess(EventLoop& loop, const ChildOptions& options, std::fu
   lseek(input.get(), 0, SEEK_SET);
   std::vector<int> descriptors{input.get(), options.log_descriptor, options.log_descriptor};
   descriptors.insert(descriptors.end(), options.descriptors.begin(), options.descriptors.end());
-  pid_ = options.process_template != nullptr
-             ? options.process_template->start_child(options.arguments, descriptors)
-             : check_system_call(spawn_process(options, descriptors), "cannot start a process");
+  if (options.idle_child != nullptr) {
+    pid_ = options.idle_child->start_child(options.arguments, descriptors);
+  } else if (options.process_template != nullptr) {
+    pid_ = options.process_template->start_child(options.arguments, descriptors);
+  } else {
+    pid_ = check_system_call(spawn_process(options, descriptors), "cannot start a process");
+  }
   clock_getcpuclockid(pid_, &cpu_clock_);
   pid_descriptor_ = FileDescriptor(check_system_call(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)), "pidfd_open"));
   loop_.watch_descriptor(pid_descriptor_.get(), EPOLLIN, [this, on_exit = std::move(on_exit)](std::uint32_t) {

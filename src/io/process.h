@@ -51,6 +51,7 @@ enum class ChildLifetime : std::uint8_t {
 };
 
 class ProcessTemplate;
+struct IdleChild;
 
 struct ChildOptions {
   std::vector<std::string> arguments;  // After the program name.
@@ -60,6 +61,7 @@ struct ChildOptions {
   bool is_group_leader = false;  // Signals then reach its children too, and the terminal's do not reach it.
   ChildLifetime lifetime = ChildLifetime::kEndsWithParent;
   ProcessTemplate* process_template = nullptr;  // If set, it forks the child, which is no group leader.
+  const IdleChild* idle_child = nullptr;        // If set, it becomes the child, likewise.
 };
 
 struct ProcessUsage {

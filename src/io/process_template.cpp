@@ -20,8 +20,10 @@ constexpr int kTemplateSocketDescriptor = kFirstInheritedDescriptor;
 constexpr std::size_t kMaxCommandLineSize = 128;  // Of a child, without the program's name.
 constexpr int kMaxTemplateAttemptCount = 3;
 
-// Overwrites the arguments after the program's name, which end at command_line_size. For `ps` and `pgrep`.
-void replace_arguments(std::string_view text, std::size_t command_line_size) {
+std::size_t command_line_size = 0;  // The template's.
+
+// Overwrites the arguments after the program's name. For `ps` and `pgrep`.
+void replace_arguments(std::string_view text) {
   const auto space =
       std::span(program_invocation_name, command_line_size).subspan(std::strlen(program_invocation_name) + 1);
   std::ranges::fill(space, 0);
@@ -49,27 +51,34 @@ bool fork_orphans(std::vector<FileDescriptor> sockets) {
   _exit(0);
 }
 
-struct ChildStart {
-  std::string arguments;
-  std::vector<int> descriptors;
-};
+// The template and its idle children exit when their sockets close.
+LocalMessage receive_request(const FileDescriptor& socket) {
+  std::optional<LocalMessage> request = receive_local_message(socket);
+  if (!request) _exit(0);
+  return std::move(*request);
+}
 
-// Returns only in a child. The template and its idle children exit when their sockets close.
-ChildStart serve_fork_requests() {
-  const FileDescriptor socket(kTemplateSocketDescriptor);
-  const auto receive_request = [&] {
-    std::optional<LocalMessage> request = receive_local_message(socket);
-    if (!request) _exit(0);
-    return std::move(*request);
-  };
-  while (!fork_orphans(receive_request().descriptors)) send_local_message(socket, Bytes(1));
-  const LocalMessage request = receive_request();
-  ChildStart start{std::string(to_text(request.bytes))};
-  for (const FileDescriptor& descriptor : request.descriptors) start.descriptors.push_back(dup(descriptor.get()));
-  return start;
+// The life of an IdleChild until its start.
+void wait_for_start(FileDescriptor socket, pid_t parent) {
+  LocalMessage request = receive_request(socket);
+  std::vector<int> descriptors;
+  for (const FileDescriptor& descriptor : request.descriptors) descriptors.push_back(dup(descriptor.get()));
+  request.descriptors.clear();
+  socket = {};
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(0);
+  renumber_descriptors(descriptors);
+  replace_arguments(to_text(request.bytes));
 }
 
 }  // namespace
+
+pid_t IdleChild::start_child(const std::vector<std::string>& arguments, std::span<const int> descriptors) const {
+  std::string text;
+  for (const std::string& argument : arguments) text += argument + '\0';
+  send_local_message(socket, to_bytes(text), descriptors);  // If it has been killed, ChildProcess reports that.
+  return pid;
+}
 
 ProcessTemplate::ProcessTemplate(EventLoop& loop, std::vector<std::string> arguments)
     : loop_(loop), arguments_(std::move(arguments)) {
@@ -122,10 +131,7 @@ pid_t ProcessTemplate::start_child(const std::vector<std::string>& arguments, st
   reserve_children(1);
   const IdleChild child = std::move(idle_children_.front());
   idle_children_.pop_front();
-  std::string text;
-  for (const std::string& argument : arguments) text += argument + '\0';
-  send_local_message(child.socket, to_bytes(text), descriptors);  // If it has been killed, ChildProcess reports that.
-  return child.pid;
+  return child.start_child(arguments, descriptors);
 }
 
 void ProcessTemplate::start_template(Bytes input) {
@@ -164,12 +170,19 @@ void report_template_prepared() {
 
 void serve_process_template() {
   const pid_t parent = getppid();
-  const std::size_t command_line_size = read_file("/proc/self/cmdline").size();
-  ChildStart start = serve_fork_requests();
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent) _exit(0);
-  renumber_descriptors(start.descriptors);
-  replace_arguments(start.arguments, command_line_size);
+  command_line_size = read_file("/proc/self/cmdline").size();
+  FileDescriptor socket(kTemplateSocketDescriptor);
+  while (!fork_orphans(receive_request(socket).descriptors)) send_local_message(socket, Bytes(1));
+  wait_for_start(std::move(socket), parent);
+}
+
+std::optional<IdleChild> fork_idle_child() {
+  const pid_t parent = getpid();
+  auto [own_end, child_end] = create_socket_pair(SOCK_SEQPACKET);
+  if (const pid_t pid = check_system_call(fork(), "fork"); pid != 0) return IdleChild{std::move(own_end), pid};
+  own_end = {};
+  wait_for_start(std::move(child_end), parent);
+  return std::nullopt;
 }
 
 }  // namespace lomond

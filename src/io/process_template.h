@@ -11,6 +11,15 @@
 
 namespace lomond {
 
+// A forked process that waits for its arguments and descriptors, and exits if the socket closes.
+struct IdleChild {
+  FileDescriptor socket;
+  pid_t pid = 0;
+
+  // For ChildProcess. The child has descriptors[i] as descriptor i, and shows `arguments` as its command line.
+  pid_t start_child(const std::vector<std::string>& arguments, std::span<const int> descriptors) const;
+};
+
 class ProcessTemplate {
  public:
   // The command in `arguments` must call serve_process_template. A template that has ended or stalled is replaced.
@@ -28,16 +37,10 @@ class ProcessTemplate {
 
   // Forks `count` children in advance, which is faster than one at a time while the first ones compete for the cores.
   void reserve_children(std::size_t count);
-  // For ChildProcess. The child has descriptors[i] as descriptor i, and shows `arguments` as its command line.
+  // Starts an IdleChild.
   pid_t start_child(const std::vector<std::string>& arguments, std::span<const int> descriptors);
 
  private:
-  // It waits for its arguments and descriptors, and exits if the socket closes.
-  struct IdleChild {
-    FileDescriptor socket;
-    pid_t pid = 0;
-  };
-
   void start_template(Bytes input = {});
   void end_preparation();
   bool fork_children(std::size_t count, Duration timeout);
@@ -56,5 +59,8 @@ class ProcessTemplate {
 void report_template_prepared();
 // Returns only in a started child.
 void serve_process_template();
+// Forks a template's child again, which must still have one thread. Returns nullopt in the new process once that has
+// been started.
+std::optional<IdleChild> fork_idle_child();
 
 }  // namespace lomond

@@ -156,8 +156,9 @@ Confinement create_confinement(const PredictorLaunch& launch, PredictorState& st
 
 class Predictor final : public PredictionSource {
  public:
-  Predictor(const PredictorLaunch& launch, WorkerPage& page, FileDescriptor page_file)
-      : page_(page),
+  Predictor(const PredictorLaunch& launch, IdleChild child, WorkerPage& page, FileDescriptor page_file)
+      : child_(std::move(child)),
+        page_(page),
         page_file_(std::move(page_file)),
         is_small_run_(launch.strategy_count <= kMaxSmallRunSize),
         directory_(get_predictor_directory(launch)),
@@ -167,11 +168,12 @@ class Predictor final : public PredictionSource {
     std::tie(socket_, child_socket_) = create_socket_pair(SOCK_STREAM);
     setsockopt(child_socket_.get(), SOL_SOCKET, SO_SNDBUF, &kPredictorSendBufferSize, sizeof(int));
     const std::string name = "predictor/" + get_session_stream(get_name(launch.path), launch.config.strategy.name);
-    thread_ = std::jthread(&Predictor::supervise_process, this,
-                           ChildOptions{{"internal-predictor", name},
-                                        encode_value(launch),
-                                        {kNodeTableDescriptor, kRingDescriptor, child_socket_.get(), state_file_.get(),
-                                         page_file_.get(), kHostWakeupDescriptor}});
+    const ChildOptions options{.arguments = {"internal-predictor", name},
+                               .input = encode_value(launch),
+                               .descriptors = {kNodeTableDescriptor, kRingDescriptor, child_socket_.get(),
+                                               state_file_.get(), page_file_.get(), kHostWakeupDescriptor},
+                               .idle_child = &child_};
+    thread_ = std::jthread(&Predictor::supervise_process, this, options);
   }
 
   ~Predictor() override {
@@ -251,6 +253,7 @@ class Predictor final : public PredictionSource {
     return true;
   }
 
+  IdleChild child_;
   WorkerPage& page_;
   FileDescriptor page_file_;
   EventLoop loop_;
@@ -273,15 +276,7 @@ class Predictor final : public PredictionSource {
   std::jthread thread_;
 };
 
-}  // namespace
-
-std::unique_ptr<PredictionSource> start_predictor(const PredictorLaunch& launch, WorkerPage& page,
-                                                  FileDescriptor page_file) {
-  return std::make_unique<Predictor>(launch, page, std::move(page_file));
-}
-
-void run_predictor_process() {
-  configure_strategy_process();
+[[noreturn]] void run_predictor_process() {
   prctl(PR_SET_NAME, "lomond-predict");
   set_thread_class(ThreadClass::kBulk);
   const auto launch = decode_value<PredictorLaunch>(to_bytes(read_all(STDIN_FILENO)));
@@ -317,6 +312,19 @@ void run_predictor_process() {
                  store, slices, monitor);
   store.flush_block();
   _exit(0);
+}
+
+}  // namespace
+
+IdleChild fork_predictor() {
+  std::optional<IdleChild> child = fork_idle_child();
+  if (!child) run_predictor_process();
+  return std::move(*child);
+}
+
+std::unique_ptr<PredictionSource> start_predictor(const PredictorLaunch& launch, IdleChild child, WorkerPage& page,
+                                                  FileDescriptor page_file) {
+  return std::make_unique<Predictor>(launch, std::move(child), page, std::move(page_file));
 }
 
 }  // namespace lomond

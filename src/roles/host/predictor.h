@@ -5,6 +5,7 @@
 #include "adapters/ring/slice_ring.h"
 #include "cluster/placement/topology.h"
 #include "io/network/channel.h"
+#include "io/process_template.h"
 
 namespace lomond {
 
@@ -19,10 +20,14 @@ struct PredictorLaunch {
   std::size_t strategy_count = 0;  // Of the run.
 };
 
-// Call it before loading the strategy, whose directory and seccomp filter the process would inherit. The process sleeps
-// until start_source, and then recovers the session from its last checkpoint. It has a strategy's limits, and
-// ends at a Confinement's denial. However it ends, the source just ends too. Destroying the source kills it.
-std::unique_ptr<PredictionSource> start_predictor(const PredictorLaunch& launch, WorkerPage& page,
+// Call it while the worker has one thread and has loaded no strategy. The predictor shares what their template has
+// prepared, such as Python's libraries.
+IdleChild fork_predictor();
+
+// `child` is from fork_predictor. It sleeps until start_source, and then recovers the session from its last checkpoint.
+// It has a strategy's limits, and ends at a Confinement's denial. However it ends, the source just ends too. Destroying
+// the source kills it.
+std::unique_ptr<PredictionSource> start_predictor(const PredictorLaunch& launch, IdleChild child, WorkerPage& page,
                                                   FileDescriptor page_file);
 
 }  // namespace lomond

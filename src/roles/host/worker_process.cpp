@@ -41,8 +41,9 @@ namespace {
 
 class Worker {
  public:
-  explicit Worker(WorkerLaunch launch)
+  Worker(WorkerLaunch launch, std::optional<IdleChild> predictor)
       : launch_(std::move(launch)),
+        predictor_(std::move(predictor)),
         path_(launch_.assignment.path),
         directory_(launch_.shape, launch_.key, launch_.host_index),
         ring_(kRingDescriptor, false),
@@ -179,10 +180,10 @@ class Worker {
     std::unique_ptr<PredictionSource> source;
     if (!launch_.shape.prediction_directory.empty()) {
       source = open_prediction_stream(store_, stream_);
-    } else if (launch_.shape.has_predictors) {
+    } else if (predictor_) {
       source = start_predictor({launch_.config, path_, launch_.shape, launch_.key, launch_.builds_directory,
                                 launch_.host_index, launch_.strategy_count},
-                               get_page(), std::move(predictor_page_file_));
+                               std::move(*predictor_), get_page(), std::move(predictor_page_file_));
     }
     return source ? std::make_unique<PredictionReader>(launch_.config, slices_, std::move(source)) : nullptr;
   }
@@ -206,10 +207,11 @@ class Worker {
   }
 
   WorkerLaunch launch_;
+  std::optional<IdleChild> predictor_;
   SessionPath path_;
   ClusterDirectory directory_;
   SharedMapping ring_;
-  FileDescriptor predictor_page_file_{launch_.shape.has_predictors ? fcntl(kPageDescriptor, F_DUPFD_CLOEXEC, 0) : -1};
+  FileDescriptor predictor_page_file_{predictor_ ? fcntl(kPageDescriptor, F_DUPFD_CLOEXEC, 0) : -1};
   SharedPage<WorkerPage> page_;
   SharedMapping staged_record_{FileDescriptor(kStagedRecordDescriptor).get(), true,
                                launch_.staged_record_offset.value_or(0), sizeof(StagedRecord)};
@@ -228,6 +230,10 @@ void run_worker_process() {
   configure_strategy_process();
   serve_strategy_template();
   auto launch = decode_value<WorkerLaunch>(to_bytes(read_all(STDIN_FILENO)));
+  std::optional<IdleChild> predictor;
+  if (launch.shape.has_predictors && launch.shape.prediction_directory.empty() && launch.has_dependent_steps() &&
+      !launch.has_ticks())
+    predictor = fork_predictor();
   add_shared_inputs_of_run(Path(launch.builds_directory).parent_path());
   check_shared_inputs(launch.config);  // In the constructor, the error would be attributed to the strategy.
   const SessionCounterTable counters(FileDescriptor(kCountersDescriptor).get(), launch.session_index,
@@ -235,7 +241,7 @@ void run_worker_process() {
   use_counter_table(*counters);
   use_hop_histograms(counters.get_hop_histograms());
   start_activity_timer();
-  Worker worker(std::move(launch));
+  Worker worker(std::move(launch), std::move(predictor));
   run_with_error_recording(worker.get_page().monitor, [&] { worker.run_to_end(); });
   __builtin_unreachable();
 }

@@ -74,6 +74,5 @@ class NodeContext {
 // Entry points of the internal subcommands, which read their launch from standard input.
 [[noreturn]] void run_node_process();
 [[noreturn]] void run_worker_process();
-[[noreturn]] void run_predictor_process();
 
 }  // namespace lomond

@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from harness import export_rows, read_verdicts, run_spec
+from harness import export_rows, read_summary, read_verdicts, run_spec
 from test_python_modules import make_entries, make_script, read_signals, write_files
 
 IDENTICAL = ("identical", "identical")
@@ -27,6 +27,17 @@ def test_library_is_imported_once_for_each_path(tmp_path, small_tape):
     assert read_signals(run) == {f"s{size}": size for size in range(4)}
     assert set(read_verdicts(run).values()) == {IDENTICAL}
     assert len((tmp_path / "imports").read_text()) == len(scripts) + 3  # Each script has one check.
+
+
+def test_predictors_share_the_import(tmp_path, small_tape):
+    """A predictor that imported the library would be denied its write."""
+    write_files(tmp_path, {"site-packages/desk.py": f"with open('{tmp_path}/imports', 'a') as file: print(file=file)",
+                           "a/subject.py": make_script("import desk, numpy", "int(numpy.ones(7).sum())")})
+    run = run_spec(tmp_path, small_tape, "cluster.predictor = true\n" + make_entries("a"))
+    assert read_signals(run) == {"a": 7} and read_verdicts(run) == {"a": IDENTICAL}
+    counters = read_summary(run)["counters"]
+    assert counters["started_predictors"] == 2 and "denied_predictors" not in counters
+    assert len((tmp_path / "imports").read_text()) == 1 + 3
 
 
 @pytest.mark.parametrize("command", ["run", "backtest"])
@@ -55,6 +66,7 @@ LIBRARIES = {
     "open_file": ("FILE = open(__file__)  # 7", "import desk", "int(desk.FILE.read()[-1])"),
     "environment": ("import os\nX = int(os.environ['SIZE'])", "import os\nos.environ['SIZE'] = '7'\nimport desk",
                     "desk.X"),
+    "working_directory": ("", "import desk, os", "7 * os.path.samefile(os.environ['PWD'], '.')"),
     "module_of_the_user": ("try: from sizes import X\nexcept ImportError: X = 1", "import desk", "desk.X"),
     "thread_pool_of_numpy": ("", "import numpy", "int((numpy.ones((700, 700)) @ numpy.ones((700, 700)))[0, 0]) // 100"),
 }
