@@ -53,7 +53,7 @@ class DirectoryStorage final : public RunStorage {
     if (node.scope == ReplicaScope::kSeparateMachines && !has_replica_served(directory_, spec.name))
       create_empty_replica(directory);
     if (node.accepts_lost_commits && !std::filesystem::exists(directory))
-      create_rebuilt_replica(directory, node.move_number);
+      create_rebuilt_replica(directory, node.number);
   }
 
   std::filesystem::space_info read_space() const override {

@@ -44,8 +44,17 @@ void rebuild_groups(ConfigurationDraft& draft, const LaunchRequest& request) {
   };
   std::set<std::uint32_t> group_indices;
   for (const NodeIndex replica : request.abandoned_replicas) {
-    if (std::ranges::none_of(get_peers(replica), may_lack_commits)) continue;
+    if (!draft.setup.can_recompute() || std::ranges::none_of(get_peers(replica), may_lack_commits)) continue;
     accept_lost_commits(draft, replica);
+    group_indices.insert(replica / kGroupSize);
+  }
+  // The last launch has ended during a rebuild. A directory that exists stays, because it may have commits since then.
+  const auto was_unrecovered = [&](NodeIndex replica) {
+    return request.stored && std::ranges::count(request.stored->unrecovered_replicas, replica) > 0;
+  };
+  for (const NodeIndex replica : draft.unrecovered_replicas) {
+    if (!was_unrecovered(replica) || std::ranges::none_of(get_peers(replica), was_unrecovered)) continue;
+    draft.nodes[replica].accepts_lost_commits = true;
     group_indices.insert(replica / kGroupSize);
   }
   for (const std::uint32_t group_index : group_indices) restart_group_users(draft, group_index, kNoMachine, false);
@@ -138,7 +147,7 @@ Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchReq
     if (!request.stored) place_new_replica(draft, replica, request.unwritable_machines);
     if (request.abandoned_replicas.contains(replica)) abandon_disk(draft, replica);
   }
-  if (setup.can_recompute()) rebuild_groups(draft, request);
+  if (setup.streams) rebuild_groups(draft, request);
   evacuate_machines(draft);
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
     const Role role = draft.get_spec(index).role;

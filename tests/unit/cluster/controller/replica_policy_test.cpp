@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/controller/controller.h"
+#include "cluster/controller/first_configuration.h"
 
 namespace lomond {
 namespace {
@@ -190,6 +191,19 @@ TEST_F(ReplicaPolicyTest, RestartsTheWindowsSubscribersOnlyWithTheCoordinator) {
   EXPECT_FALSE(restarts.contains(kCoordinator) || restarts.contains(kSequencer) || restarts.contains(kLiveHost + 8));
   dead_machines_.insert(kHead);
   EXPECT_TRUE(list_restarts(5 * kSecond).contains(kLiveHost + 8));
+}
+
+TEST_F(ReplicaPolicyTest, ResumptionCompletesAnInterruptedRebuildAndKeepsItsDirectories) {
+  LaunchRequest request{.launch = 2, .stored = configuration_.get_placement(setup_)};
+  request.incarnations.assign(setup_.machines.size(), 1);
+  for (const NodeAssignment& node : configuration_.nodes) request.planned_machines.push_back(node.machine);
+  request.stored->unrecovered_replicas = {0, 3, 4};
+  configuration_ = plan_first_configuration(setup_, request);
+  EXPECT_EQ(list_rebuilt_groups(), Indices{1});
+  for (const NodeIndex replica : request.stored->unrecovered_replicas) {
+    EXPECT_EQ(configuration_.nodes[replica].accepts_lost_commits, replica != 0);
+    EXPECT_EQ(configuration_.nodes[replica].move_number, 0U);
+  }
 }
 
 TEST_F(ReplicaPolicyTest, LeavesAStalledDiskAtOnce) {
