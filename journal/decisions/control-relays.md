@@ -32,10 +32,12 @@ The 68 are those of a machine that is the relay of both clients. Relays add 60 t
 
 - **Timers that fire at the same time share a packet.** The loop flushes output between two timers, so the launcher still sent one packet per machine: 2,069 a second at 1,000. One timer now sends all heartbeats.
 - **A round trip through a relay can be compared with the median.** A relay with a slow link would have its whole block excluded. The client subtracts the time in the relay and twice the relay's own round trip, and adds the relays' median.
+- **The fallbacks cost little.** On a saturated machine with 1,000 agents all heartbeats were late, and the busiest agent had 1,870 connections. The simulation showed that each voter that forwards them connects to every machine. Only 32 in each interval are forwarded now.
 
 ## Not built
 
 - Bytes at the busiest machine still grow, by about 260 per machine and second. Reports could omit what has not changed.
+- While machines are late or lost, the controller and the launcher each try a direct connection to every one of them.
 - There is one level, so the clients have 128 connections at the limit of 4,096 machines.
 - Builds above 16 MiB go to each machine directly, and the launcher buffers all copies.
 - Readers and verdict tasks connect directly to the machines of the replicas and of the sessions. Their number follows the strategies, not the cluster.

@@ -7,6 +7,7 @@ namespace lomond {
 namespace {
 constexpr std::size_t kMaxUnsentRequestCount = 4;
 constexpr int kMaxForwarderCount = 2;
+constexpr int kMaxForwardedCount = 32;  // Per heartbeat interval.
 }  // namespace
 
 PeerTransport::PeerTransport(EventLoop& loop, const SecretKey& secret, AgentListener& listener, const LaunchPlan& plan,
@@ -34,7 +35,7 @@ void PeerTransport::send_message(MachineIndex receiver, const PeerMessage& messa
   link.first_unanswered_time = std::min(link.first_unanswered_time, get_monotonic_time());
   queue_request(receiver, request,
                 std::holds_alternative<ControlHeartbeat>(message) && std::ranges::count(voters, receiver) == 0);
-  if (!is_overdue(receiver)) return;
+  if (!is_overdue(receiver) || (std::ranges::count(voters, receiver) == 0 && !reserve_forwarding())) return;
   int forwarder_count = 0;
   for (const MachineIndex voter : voters) {
     if (voter != machine_ && !is_overdue(voter) && ++forwarder_count <= kMaxForwarderCount)
@@ -61,6 +62,15 @@ void PeerTransport::handle_request(ChannelId channel_id, const PeerRequest& requ
 // It is so by the time of the next heartbeat.
 bool PeerTransport::is_overdue(MachineIndex machine) {
   return links_[machine].first_unanswered_time < get_monotonic_time() - kControlHeartbeatInterval / 2;
+}
+
+// More late machines are no broken links but an overload or an outage, which forwarding would spread to the voters.
+bool PeerTransport::reserve_forwarding() {
+  if (const Timestamp now = get_monotonic_time(); now >= forwarding_reset_time_) {
+    forwarding_reset_time_ = now + kControlHeartbeatInterval;
+    forwarded_count_ = 0;
+  }
+  return ++forwarded_count_ <= kMaxForwardedCount;
 }
 
 void PeerTransport::queue_request(MachineIndex machine, const PeerRequest& request, bool may_use_relay) {

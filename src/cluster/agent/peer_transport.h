@@ -38,6 +38,7 @@ class PeerTransport {
   };
 
   bool is_overdue(MachineIndex machine);
+  bool reserve_forwarding();
   void queue_request(MachineIndex machine, const PeerRequest& request, bool may_use_relay = false);
   void close_idle_connections();
   static void send_requests(Link& link);
@@ -51,6 +52,8 @@ class PeerTransport {
   const Handlers handlers_;
   RelayRouter router_;
   std::map<MachineIndex, Link> links_;
+  Timestamp forwarding_reset_time_ = 0;
+  int forwarded_count_ = 0;
   Timer idle_timer_;
 };
 

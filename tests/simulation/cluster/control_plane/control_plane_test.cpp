@@ -341,6 +341,22 @@ TEST_F(ControlPlaneTest, LostRelayHidesNoMachineAndIsReplaced) {
   EXPECT_EQ(deployment.configuration.counters.machines_excluded, lost_count);
 }
 
+TEST_F(ControlPlaneTest, VotersDoNotForwardHeartbeatsToAllLateMachines) {
+  SimulatedDeployment deployment(1, 300, 2);
+  deployment.run.record_count = 30;
+  deployment.network.schedule_action(kSecond, [&] {
+    for (std::size_t machine = 1; machine < 300; ++machine) {
+      if (std::ranges::count(deployment.configuration.voters, machine) == 0)
+        deployment.network.pause_process(deployment.agents[machine].host, 1400 * kMillisecond);
+    }
+  });
+  deployment.network.schedule_action(2300 * kMillisecond, [&] {
+    for (const MachineIndex voter : std::span(deployment.configuration.voters).subspan(1))
+      EXPECT_LT(deployment.agents[voter].host.connection_count, 100) << voter;
+  });
+  EXPECT_EQ(deployment.run_command(), Outcome::kFinished) << deployment.failure;
+}
+
 TEST_F(ControlPlaneTest, SlowLinkOfARelayOrBehindOneExcludesOnlyThatMachine) {
   for (const std::size_t slow_machine : {127, 120}) {
     SimulatedDeployment deployment(1, 128, 2);
