@@ -20,7 +20,7 @@ Nodes are stand-ins with quorums, fences and recovery from both peers. They find
 | Finding | Fix |
 |---|---|
 | The launcher crashed when a machine named an added machine as the controller before a voter had sent that configuration | It ignores unknown machines in the status |
-| Only voters send configurations. If all of them had been added while the launcher was cut off, it never saw the run end | It fetches the configuration from a machine that names an unknown controller |
+| Only voters send configurations. If all of them had been added while the launcher was cut off, it never saw the run end | It fetches the configuration from a machine that names an unknown controller. The first fix asked only when such a message arrived, and the scenario later caught it missing the last one |
 | The launcher's heartbeats did not share packets | See [relays](control-relays.md) |
 
 A schedule with 6 to 12 machines takes about 40 ms. 1,000 machines that lose a tenth, the controller and the launcher take 5 s and 0.6 GB.

@@ -41,7 +41,9 @@ class ClusterDeployment final : public Deployment {
     if (is_superseded_) throw Error("{}", kOtherLauncherRefusal);
     if (step_ == Step::kQuery && is_query_complete()) send_join_requests();
     if (step_ == Step::kJoin && have_machines_joined()) start_launch();
-    if (step_ == Step::kRunning) check_controller();
+    if (step_ != Step::kRunning) return;
+    fetch_unknown_controller();
+    check_controller();
   }
 
   void send_command(MachineIndex machine, const LaunchCommand& command) override { send_request(machine, command); }
@@ -66,6 +68,7 @@ class ClusterDeployment final : public Deployment {
     std::optional<RemoteMachine> connection;
     std::string refusal;
     MachineIncarnation incarnation = 0;  // In this launch.
+    MachineIndex controller = 0;         // As it has last reported.
   };
 
   DirectoryId identify_output_directory() const {
@@ -146,11 +149,16 @@ class ClusterDeployment final : public Deployment {
     if (progress->controller_silence < get_timeouts().get_suspicion_timeout()) controller_silence_ = 0;
     handle_progress(machine, *progress);
     connect_new_machines();
-    // Only voters send configurations, and all of them may have been added while this launcher was cut off.
-    if (progress->controller >= machines_.size() && get_monotonic_time() >= next_fetch_time_ &&
-        !is_bug_planted("ignore_unknown_controller")) {
+    machines_[machine].controller = progress->controller;
+  }
+
+  // Only voters send configurations, and all of them may have been added while this launcher was cut off.
+  void fetch_unknown_controller() {
+    if (get_monotonic_time() < next_fetch_time_ || is_bug_planted("ignore_unknown_controller")) return;
+    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+      if (machines_[machine].controller < machines_.size() || !is_reachable(machine)) continue;
       next_fetch_time_ = get_monotonic_time() + get_timeouts().get_suspicion_timeout();
-      send_request(machine, FetchLaunch{get_plan().record.run_id});
+      return send_request(machine, FetchLaunch{get_plan().record.run_id});
     }
   }
 
@@ -371,6 +379,7 @@ class ClusterDeployment final : public Deployment {
     query_ = make_query();
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
       machines_[machine].refusal.clear();
+      machines_[machine].controller = 0;
       send_request(machine, watch_request_);
     }
     joining_machines_.clear();

@@ -22,7 +22,7 @@ class SimulatedDeployment final : Platform {
     std::optional<LaunchServer> server;
   };
 
-  // Only machine 0 has the tape.
+  // Only machine 0 has the role `sequencer`.
   SimulatedDeployment(std::uint64_t seed, std::size_t machine_count, std::size_t strategy_count,
                       Duration failure_timeout = 10 * kSecond);
   ~SimulatedDeployment() override;
