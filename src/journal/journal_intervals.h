@@ -53,7 +53,7 @@ constexpr Duration kRelayCheckPeriod = 200 * kMillisecond;
 // Bounds the time between the start of a new relay and the next commit.
 constexpr Duration kMaxRelayRetryDelay = 64 * kMillisecond;
 // A relay collects a stream's commits for its followers for this long, or for twice as long if it is idle.
-constexpr Duration kTailPublicationDelay = 10 * kMillisecond;
+constexpr Duration kTailPublicationDelay = 50 * kMillisecond;
 // After this long without a record in the tail, a follower asks the replicas whether another machine writes the stream.
 constexpr Duration kMaxTailSilence = 5 * kSecond;
 

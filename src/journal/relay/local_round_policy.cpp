@@ -14,6 +14,8 @@ constexpr double kUrgentShare = 0.5;
 constexpr double kStepSizeSampleCount = 256;
 // Fewer records cost less at the end of their round than in a message of their own.
 constexpr std::size_t kMinPartRecordCount = 16;
+// During a hold, the round's end is near, and the replicas are idle.
+constexpr std::size_t kMinHeldPartRecordCount = 4;
 // While a large round is in flight, the relay looks this often for the records of the next.
 constexpr int kPollsPerFlight = 4;
 constexpr int kMeanSampleCount = 16;
@@ -51,7 +53,8 @@ Timestamp LocalRoundPolicy::get_round_end_time() const {
 }
 
 Timestamp LocalRoundPolicy::get_send_time() const {
-  return waiting_writers_.size() >= kMinPartRecordCount ? 0 : get_round_end_time();
+  const std::size_t part_size = flight_record_count_ > 0 ? kMinPartRecordCount : kMinHeldPartRecordCount;
+  return waiting_writers_.size() >= part_size ? 0 : get_round_end_time();
 }
 
 RoundPart LocalRoundPolicy::start_round(std::vector<Writer*>& writers, Timestamp now, Duration /*commit_latency*/) {

@@ -9,8 +9,6 @@ namespace {
 
 constexpr std::size_t kMaxCollectedSize = 16 << 10;
 constexpr std::size_t kMinBatchCountPerTail = 8;
-// Each takes a few microseconds, for which a critical record may have to wait.
-constexpr int kMaxTailsPerCall = 4;
 
 void publish_collected_records(TailPublisher::Tail& tail) {
   const RecordBatch batch = tail.collected_records.get_batch();
@@ -44,14 +42,13 @@ void TailPublisher::add_records(const std::shared_ptr<Tail>& tail, const RecordB
   tail->collected_records.remove_records(records.end_index, records.end_digest);
 }
 
+// Each tail takes a few microseconds, for which a critical record may have to wait.
 void TailPublisher::publish_due_records(Timestamp now) {
-  for (int count = 0; count < kMaxTailsPerCall && !queue_.empty(); ++count) {
-    if (now < queue_.front().entry_time + kTailPublicationDelay) return;
-    Tail& tail = *queue_.front().tail;
-    publish_collected_records(tail);
-    tail.is_queued = false;
-    queue_.pop_front();
-  }
+  if (queue_.empty() || now < queue_.front().entry_time + kTailPublicationDelay) return;
+  Tail& tail = *queue_.front().tail;
+  publish_collected_records(tail);
+  tail.is_queued = false;
+  queue_.pop_front();
 }
 
 // The further delay lets the calls of a busy relay publish every tail, without a wake-up.

@@ -1,5 +1,5 @@
 // A relay's stream tails. Their memory is cold and their followers read in batches, so a stream's commits collect in
-// the relay for a few milliseconds, and then enter its tail together.
+// the relay for kTailPublicationDelay, and then enter its tail together.
 #pragma once
 
 #include <deque>
@@ -29,7 +29,7 @@ class TailPublisher {
   // `records` are committed. A change of `state` is published at once.
   void add_records(const std::shared_ptr<Tail>& tail, const RecordBatch& records, StreamTail::State state,
                    Timestamp now);
-  // Publishes a few tails. Must be called at get_due_time, and should be called after each pass of a busy relay.
+  // Publishes one tail at most. Must be called at get_due_time, and should be called after each pass of a busy relay.
   void publish_due_records(Timestamp now);
   Timestamp get_due_time() const;
 

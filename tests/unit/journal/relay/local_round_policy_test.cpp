@@ -140,6 +140,15 @@ TEST_F(LocalRoundPolicyTest, ManyRecordsLeaveBeforeTheEndOfTheirRound) {
   EXPECT_EQ(send_last_part(), 0);
 }
 
+TEST_F(LocalRoundPolicyTest, FewRecordsLeaveEarlyOnlyDuringAHold) {
+  std::array<Writer, 4> writers;
+  for (Writer& writer : writers) policy.add_record(writer, 1, now);
+  EXPECT_GT(policy.get_send_time(), now);
+  commit_records({&busy, &light});
+  EXPECT_EQ(send_part(), RoundPart::kPartial);
+  EXPECT_EQ(sent_writers.size(), writers.size());
+}
+
 TEST_F(LocalRoundPolicyTest, RoundHasFewBackgroundRecords) {
   std::array<Writer, 5> replays;
   for (Writer& replay : replays) policy.add_record(replay, std::nan(""), now);
