@@ -39,7 +39,7 @@ void PaceMeter::update_table(PacingTable& table, MachinePace pace, double core_c
   const double busy_cores = static_cast<double>(busy_time - std::exchange(busy_time_, busy_time)) / interval;
   const double paced_cores = static_cast<double>(paced_time - std::exchange(paced_cpu_time_, paced_time)) / interval;
   // A larger machine reserves cores for the steps instead.
-  const bool is_pacing = pace.must_pace_books && core_count <= kStepStages.size();
+  const bool is_pacing = pace.must_pace_books && core_count < kMinScheduledCoreCount;
   table.ahead_position = pace.ahead_position;
   table.paced_core_count = is_pacing ? compute_paced_core_count(core_count, busy_cores, paced_cores) : 0;
 }

@@ -22,7 +22,9 @@ CorePolicy::CorePolicy(CoreList cores) : core_count_(cores.size()) {
 }
 
 void CorePolicy::update_loads(const MachineLoads& loads) {
-  std::ranges::transform(mean_loads_, loads.stages, mean_loads_.begin(), update_mean);
+  StageArray<double> demands = loads.stages;
+  demands[Stage::kBulk] += std::max(loads.foreign, 0.0);  // It includes predictors, and runs on the same cores.
+  std::ranges::transform(mean_loads_, demands, mean_loads_.begin(), update_mean);
   mean_excess_load_ = update_mean(mean_excess_load_, loads.foreign - loads.idle);
   // The kernel keeps foreign work off the reserved cores only while others are idle.
   const bool is_contended = mean_excess_load_ > kMaxForeignShare * static_cast<double>(core_count_);
@@ -47,13 +49,16 @@ StageArray<double> CorePolicy::compute_shares() const {
     for (const Stage stage : stages) shares[stage] += factor * std::sqrt(mean_loads_[stage]);
   };
   using enum Stage;
-  add_spare_cores({kCommit, kGateway, kEngine, kSession, kBulk}, 1);
-  // A round waits for its relay and both replicas, and then for the turns of its critical sessions, which all start
-  // together. See journal/decisions/local-rounds.md.
-  add_spare_cores({kCommit}, 1);
-  add_spare_cores({kSession}, 1);
+  // The window buffers bulk work, so no step waits while that queues.
+  constexpr double kBulkFactor = 0.5;
+  add_spare_cores({kCommit, kVenue, kSession, kBulk}, kBulkFactor);
+  add_spare_cores({kCommit, kVenue, kSession}, 1 - kBulkFactor);
+  // A round waits for its relay and both replicas, and then for the turns of its urgent sessions, which all start
+  // together. See journal/decisions/urgent-turns.md.
+  add_spare_cores({kCommit}, 0.5);
+  add_spare_cores({kSession}, 1.5);
   // At a total factor of 2, about 3% of a stage's work waits for a core, so further cores would only poll.
-  add_spare_cores({kGateway, kEngine, kBulk}, 1);
+  add_spare_cores({kCommit, kVenue, kBulk}, 1);
   return shares;
 }
 

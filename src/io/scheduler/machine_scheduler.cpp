@@ -181,8 +181,7 @@ class MachineScheduler {
 }  // namespace
 
 std::jthread start_scheduler(TaskTable& table, CoreList cores) {
-  // Unless each stage can have a core, polling on some costs more than it saves.
-  if (cores.size() <= kStepStages.size()) return {};
+  if (cores.size() < kMinScheduledCoreCount) return {};
   return std::jthread([&table, cores = std::move(cores)](const std::stop_token& stop_token) {
     sigset_t all_signals;
     sigfillset(&all_signals);

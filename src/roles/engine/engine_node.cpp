@@ -144,7 +144,7 @@ class Engine {
       feed_loop_.run_forever();
     });
     start_thread([this] { reloader_.serve_requests(); });
-    join_service_stage(Stage::kEngine);
+    join_service_stage(Stage::kVenue);
     match_loop_.run_forever();
   }
 

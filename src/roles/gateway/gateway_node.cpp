@@ -69,11 +69,11 @@ void run_gateway_node(NodeContext& context) {
   start_thread([&] { follow_manifests(context.get_directory(), copy, threads); });
   for (GatewayThread& thread : other_threads) {
     start_thread([&thread] {
-      join_service_stage(Stage::kGateway);
+      join_service_stage(Stage::kVenue);
       thread.loop.run_forever();
     });
   }
-  join_service_stage(Stage::kGateway);
+  join_service_stage(Stage::kVenue);
   if (context.get_record().kind == RunKind::kServe) {
     ClientGateway gateway(loop, context, router, clock, coordinator_client.value());
     loop.run_forever();

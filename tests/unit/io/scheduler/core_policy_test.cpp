@@ -85,12 +85,21 @@ TEST(CorePolicyTest, ReleasesAllCoresWhenIdleOrWhenOtherProgramsNeedThem) {
   }
 }
 
+TEST(CorePolicyTest, ReservesNoSpareCoreThatUnknownProcessesNeed) {
+  SimulatedMachine machine(32);
+  machine.demands.fill(5);
+  machine.foreign_demand = 5;
+  machine.run_intervals(20);
+  EXPECT_GE(machine.count_cores(Stage::kBulk), 10);
+  EXPECT_GT(machine.count_cores(Stage::kSession), 5);
+}
+
 TEST(CorePolicyTest, GivesCommitsAndSessionsMoreCoresThanAnotherStageOfEqualLoad) {
   SimulatedMachine machine(32);
   machine.demands.fill(3.7);
   machine.run_intervals(20);
-  EXPECT_GT(machine.count_cores(Stage::kCommit), machine.count_cores(Stage::kGateway));
-  EXPECT_GT(machine.count_cores(Stage::kSession), machine.count_cores(Stage::kGateway));
+  EXPECT_GT(machine.count_cores(Stage::kCommit), machine.count_cores(Stage::kVenue));
+  EXPECT_GT(machine.count_cores(Stage::kSession), machine.count_cores(Stage::kVenue));
   EXPECT_GT(machine.count_cores(Stage::kBulk), machine.demands[Stage::kBulk]);
 }
 
@@ -99,8 +108,8 @@ TEST(CorePolicyTest, NeverGivesCommitsOrSessionsFewerCoresThanAnotherStageOfEqua
     SimulatedMachine machine(32);
     machine.demands.fill(tenths / 10.0);
     machine.run_intervals(20);
-    EXPECT_GE(machine.count_cores(Stage::kCommit), machine.count_cores(Stage::kGateway)) << tenths;
-    EXPECT_GE(machine.count_cores(Stage::kSession), machine.count_cores(Stage::kGateway)) << tenths;
+    EXPECT_GE(machine.count_cores(Stage::kCommit), machine.count_cores(Stage::kVenue)) << tenths;
+    EXPECT_GE(machine.count_cores(Stage::kSession), machine.count_cores(Stage::kVenue)) << tenths;
   }
 }
 
