@@ -18,7 +18,9 @@ const VERDICT_ADVICE = {
   environment: "The verdict environment means reproducible, not harmless: a strategy that mishandles a race gets it too.",
 };
 const MAX_LISTED_MEASURE_COUNT = 4;
-const NONDETERMINISM_ADVICE = "Look for the system clock, unseeded random numbers, uninitialized memory, files or threads. A replay's system clock can be 400 days ahead, also against the times of files.";
+const NONDETERMINISM_ADVICE = "Look for the system clock, unseeded random numbers, uninitialized memory, files or threads.";
+const SHIFTED_CLOCK_NOTE = "A replay's system clock can be 400 days ahead, also against the times of files.";
+const isNondeterministic = ({ explanation }) => explanation.includes("so the strategy is nondeterministic.");
 const HALT_ADVICE = {
   nondeterminism: NONDETERMINISM_ADVICE,
   worker_failure: "The strategy's own threads or a lack of memory on the machine can cause this. See the host's file in logs/.",
@@ -41,7 +43,7 @@ function formatExplanation(comparison, labels, haltSummaries) {
   const { verdict, explanation, halts } = comparison;
   const race = getLeadingPair(comparison)?.race;
   const side = halts ? findHaltedSide(comparison, labels) : -1;
-  if (side < 0) return [race, explanation, explanation.includes("so the strategy is nondeterministic.") ? NONDETERMINISM_ADVICE : VERDICT_ADVICE[verdict]];
+  if (side < 0) return [race, explanation, isNondeterministic(comparison) ? NONDETERMINISM_ADVICE : VERDICT_ADVICE[verdict]];
   const { cause, event_index: eventIndex } = [halts.left, halts.right][side];
   const message = haltSummaries[labels[side]];
   return [`${HALT_CAUSES[cause]}, at event ${formatNumber(eventIndex)} of ${labels[side]}${cause === "strategy_failure" ? `: ${message}` : "."}`,
@@ -228,7 +230,7 @@ function createRealDivergence(summary, comparison, labels) {
     !isServed && createCommand("Compare", `lomond diff ${labels.map(formatSession).join(" ")} --strategy ${summary.name}`),
     verdict === "strategy" ? path && createDebugCommand(summary, path, divergence, `Debug ${debuggedPath}`, debuggedPath)
       : createCommand("For a bug report", `lomond bundle ${quoteForShell(locateRun())} --strategy ${summary.name} --output ${summary.name}.bundle`));
-  return [section, createContext(divergence, "equal in both")];
+  return [section, isNondeterministic(comparison) && createHtml("section", {}, SHIFTED_CLOCK_NOTE), createContext(divergence, "equal in both")];
 }
 
 function createTradingLead(summary, comparison, labels) {
