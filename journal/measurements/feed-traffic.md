@@ -12,9 +12,9 @@ Temporary counters in the send calls, at 4edc6d1. `bench/namespace_night.py --wo
 | Feed from publishers to publishers | 718 | 16 |
 | Feed from the sequencer, with checkpoints | 488 | |
 | Feed from the journal to publishers; manifests | 173; 18 | |
-| Feed from the journal to the launcher, which verifies it once | 160 | |
+| Feed from the journal to the launcher, for the portfolio | 160 | |
 | Restores of gateways and engines | 85 | |
-| Verdict tasks | 93 | |
+| Verdict tasks: session streams, and the feed around divergences | 93 | |
 | Rounds; their acknowledgements | 72; 8 | 223; 211 |
 | Session streams to replays, audits and the portfolio | 39 | 13 |
 | Gossip, each message with a TCP acknowledgement of its own | 10 | 93 |
