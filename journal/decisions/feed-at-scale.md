@@ -41,8 +41,12 @@ together leave the window at most 17 slices behind.
 Each append carries the writer's commit length, so a replica needs its peers' votes only for a stream's last record. Reports of mere growth now wait 400 ms. A replica whose reader waits for that record sends a full report, which the peers answer at once.
 In the simulation a replica sends at most 24 reports in 4 s instead of 320, and the last record of an idle writer still reaches a reader within 50 ms.
 
+## Late starters
+
+In the full night a basket waited 34 s for its snapshots. It asked for over a hundred partitions in turn, and each needed a restore in its engine. It now asks all engines at once. The gain was not measured.
+
 ## Not built
 
 - The coordinator has one idle connection for each live host, and an engine one for each gateway that has used it. Both follow the number of strategies once each has a machine. A report through the agents' relays would remove the first.
 - A publisher that has once read the journal keeps those connections.
-- A restore reads whole records from the journal, and a host's restore also all earlier manifests.
+- A restore reads its checkpoint from the journal, as whole records. An engine's restore reads everything there.

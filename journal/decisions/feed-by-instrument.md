@@ -76,5 +76,4 @@ the kernel as one buffer. Injected loss still takes single packets of at most 1,
 
 ## Not built
 
-- A restore of books reads whole records from the journal, and decodes only its sections. Through the publisher it would receive an eighth of those bytes.
 - A leader fetches the whole slice, although its group needs about 60% of it.

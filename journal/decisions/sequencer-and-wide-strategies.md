@@ -17,6 +17,9 @@ the transfer delay. Each stream now keeps its forwarder. A pushed batch is an or
 
 `bench/namespace_night.py --workers 12 --scale 0.01 --no-orders`, one run each: the sequencer's machine sent **68 MB instead of 199**, and all machines 508 instead of 492. The tape took 3.3 s instead of 3.7.
 
+**It bought no time on the measured cluster,** whose sequencer has 8 cores: [5% of a night](../measurements/feed-traffic.md#against-the-release) was journalled in 9.5 s with it and 8.3 s without, and the nights took 81.7 and 82.4 s. The sending moves to 24 small machines
+that also run sessions. It stays for a sequencer on a small machine, where 11 GB less should be about 270 s of its only core at 25 ns a byte. That case was not measured.
+
 ## The widest strategy
 
 CPU seconds for 32 M messages, of which it receives 19 M, on one machine. They include the first touch of each ring, which is about a third of the hosts' time.
@@ -28,7 +31,16 @@ CPU seconds for 32 M messages, of which it receives 19 M, on one machine. They i
 The first four shared one core, and so did the others. [Book building](book-building.md#with-a-nights-books) is limited by memory, and the three sets of books are separate on purpose. So the planner gives such a strategy's gateway and its replays
 machines of their own, if there are some without a session. With predictors it takes the least loaded ones. Each costs another copy of the strategy's feed, and the gateway a round trip that overlaps the commit.
 
+That strategy alone on one-core machines, with 40 M messages, two runs each. A single host paces the sequencer, so these do not show what its forwarding gains.
+
+| | `live` ends, s | Last verdict, s |
+|---|---|---|
+| Two machines, and three copies from the sequencer | 16.2, 15.1 | 19.9, 19.5 |
+| Two machines | 15.9, 15.4 | 19.2, 18.9 |
+| **Four machines** | **11.8, 10.6** | **16.3, 16.5** |
+
 ## Not built
 
 - The controller does not separate them later, and a move reunites a host and its gateway.
+- No night with predictors was run.
 - One host's books are not divided among machines, because its workers read them from shared memory.

@@ -8,16 +8,24 @@
 namespace lomond {
 
 void restore_books(JournalStore& store, const Catalog& catalog, SliceIndex slice, const ChunkSelection& selection,
-                   std::size_t thread_count, const ChunkHandler& apply_chunk) {
-  const std::optional<SliceIndex> checkpoint = catalog.find_checkpoint(slice);
-  JournalChunkSource source(store, ReadMode::kCommitted, checkpoint.value_or(0), thread_count);
-  for (SliceIndex index = checkpoint.value_or(0); index < slice; ++index) {
-    const SliceManifest& manifest = source.require_manifest();
-    const ChunkArray chunks =
-        index == checkpoint ? source.read_checkpoint(selection) : source.read_chunks(selection).chunks;
-    // An empty snapshot is passed too, because it shows that the partition has had a message.
-    run_chunk_tasks(chunks, get_partitions(manifest.checkpoint) & selection.get_partitions(), thread_count,
+                   std::size_t thread_count, const ChunkHandler& apply_chunk, const ChunkSourceOpener& open_feed) {
+  const auto apply_chunks = [&](const ChunkArray& chunks, const PartitionSet& required_partitions) {
+    run_chunk_tasks(chunks, required_partitions, thread_count,
                     [&](PartitionId partition) { apply_chunk(partition, chunks[partition]); });
+  };
+  const std::optional<SliceIndex> checkpoint = catalog.find_checkpoint(slice);
+  SliceIndex index = checkpoint.value_or(0);
+  JournalChunkSource journal(store, ReadMode::kCommitted, index, thread_count);
+  if (checkpoint) {
+    // An empty snapshot is passed too, because it shows that the partition has had a message.
+    const PartitionSet partitions = get_partitions(journal.require_manifest().checkpoint) & selection.get_partitions();
+    apply_chunks(journal.read_checkpoint(selection), partitions);
+    ++index;
+  }
+  const std::unique_ptr<ChunkSource> feed = open_feed && index < slice ? open_feed(index) : nullptr;
+  for (ChunkSource& source = feed ? *feed : journal; index < slice; ++index) {
+    if (source.read_manifest() == nullptr) throw Error("the journalled feed ends before slice {}", index);
+    apply_chunks(source.read_chunks(selection).chunks, {});
   }
 }
 

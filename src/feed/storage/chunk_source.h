@@ -1,6 +1,9 @@
 // Blocking access to verified chunks, slice by slice.
 #pragma once
 
+#include <functional>
+#include <memory>
+
 #include "feed/storage/chunk_codec.h"
 
 namespace lomond {
@@ -27,6 +30,9 @@ class ChunkSource {
   // join the selection at any slice, but cannot return after it has left.
   virtual SliceChunks read_chunks(const ChunkSelection& selection) = 0;
 };
+
+// Opens a source whose slices are committed.
+using ChunkSourceOpener = std::function<std::unique_ptr<ChunkSource>(SliceIndex first_slice)>;
 
 // Lets a reader verify selected messages that it receives from elsewhere.
 class DescribingChunkSource : public ChunkSource {

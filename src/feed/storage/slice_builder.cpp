@@ -24,11 +24,20 @@ PartitionNormalizer& SliceBuilder::get_normalizer(PartitionId partition) {
 }
 
 void SliceBuilder::restore_state() {
-  catalog_ = read_catalog(store_, ReadMode::kCommitted, config_.first_slice);
+  catalog_.emplace();
+  if (config_.open_earlier_feed && config_.first_slice > 0) {
+    const std::unique_ptr<ChunkSource> source = config_.open_earlier_feed(0);
+    for (const SliceManifest* manifest = nullptr;
+         catalog_->get_slice_count() < config_.first_slice && (manifest = source->read_manifest()) != nullptr;)
+      catalog_->add_manifest(*manifest);
+  }
+  extend_catalog(*catalog_, store_, ReadMode::kCommitted, config_.first_slice);
   add_locates(catalog_->get_listings(), catalog_->get_unlisted_locates());
-  restore_books(store_, *catalog_, config_.first_slice, selection_.restrict_to(~config_.excluded_partitions),
-                config_.restore_thread_count,
-                [this](PartitionId partition, ByteSpan chunk) { get_normalizer(partition).apply_chunk(chunk); });
+  restore_books(
+      store_, *catalog_, config_.first_slice, selection_.restrict_to(~config_.excluded_partitions),
+      config_.restore_thread_count,
+      [this](PartitionId partition, ByteSpan chunk) { get_normalizer(partition).apply_chunk(chunk); },
+      config_.open_earlier_feed);
 }
 
 // A chunk may have messages of an unselected instrument although no earlier chunk had its listing.

@@ -17,6 +17,7 @@ struct SliceBuilderConfig {
   std::size_t thread_count = 1;
   std::size_t restore_thread_count = thread_count;  // For the books that precede first_slice.
   SliceIndex first_slice = 0;                       // The journal slice at which the source starts.
+  ChunkSourceOpener open_earlier_feed;  // Optional. Supplies the manifests and chunks before it, instead of the store.
 };
 
 // Returns `size` writable bytes, aligned to 64, for one partition image. Called from several threads at once.

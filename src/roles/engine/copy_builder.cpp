@@ -37,8 +37,11 @@ void CopyBuilder::restore_instruments() {
       if (locates[locate]) group.books.add_instrument(static_cast<Locate>(locate));
     }
     // The connections end with the restore, or the feed's replicas would have some to every gateway.
-    restore_books(*directory_.open_journal(), catalog, group.next_slice, group.books.get_selection(),
-                  get_bulk_thread_count(), std::bind_front(&InstrumentBooks::apply_chunk, &group.books));
+    const auto store = directory_.open_journal();
+    restore_books(*store, catalog, group.next_slice, group.books.get_selection(), get_bulk_thread_count(),
+                  std::bind_front(&InstrumentBooks::apply_chunk, &group.books), [&](SliceIndex index) {
+                    return directory_.open_feed(*store, ReadMode::kCommitted, index, get_bulk_thread_count());
+                  });
     get_counter("instrument_copies") += locates.count();
 
     lock.lock();

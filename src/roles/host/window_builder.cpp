@@ -122,7 +122,11 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   void open_books(Books& books, JournalStore& store, std::size_t shard_index, SliceIndex first_slice) const {
     books.source =
         config_.feed.open_source(store, first_slice, config_.ring.get_header().first_live_slice, window_.get_index());
-    books.builder.emplace(store, *books.source, make_builder_config(shard_index, first_slice));
+    SliceBuilderConfig config = make_builder_config(shard_index, first_slice);
+    config.open_earlier_feed = [&directory = config_.context.get_directory(), &store](SliceIndex index) {
+      return directory.open_feed(store, ReadMode::kCommitted, index, get_bulk_thread_count());
+    };
+    books.builder.emplace(store, *books.source, std::move(config));
   }
 
   SliceBuilderConfig make_builder_config(std::size_t shard_index, SliceIndex first_slice) const {
