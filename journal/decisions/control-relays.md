@@ -32,6 +32,8 @@ The 68 are those of a machine that is the relay of both clients. Relays add 60 t
 
 - **Timers that fire at the same time share a packet.** The loop flushes output between two timers, so the launcher still sent one packet per machine: 2,069 a second at 1,000. One timer now sends all heartbeats.
 - **A round trip through a relay can be compared with the median.** A relay with a slow link would have its whole block excluded. The client subtracts the time in the relay and twice the relay's own round trip, and adds the relays' median.
+  That was not enough: with 1,000 agents on loaded cores, eight idle machines of one block were excluded at 6.2 ms against a median of 1.3, probably because their relay was late. A machine is now compared with its block too,
+  so a slow link that a whole block shares goes unnoticed.
 - **The fallbacks cost little.** On a saturated machine with 1,000 agents all heartbeats were late, and the busiest agent had 1,870 connections. The simulation showed that each voter that forwards them connects to every machine. Only 32 in each interval are forwarded now.
 
 ## Not built

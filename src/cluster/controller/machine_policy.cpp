@@ -54,9 +54,11 @@ double get_round_trip(const MachineView& machine) {
 }
 
 double compute_quantile(const ClusterView& view, double fraction,
-                        const std::function<double(const MachineView&)>& get_value) {
+                        const std::function<double(const MachineView&)>& get_value, MachineIndex first_machine = 0,
+                        std::size_t max_count = kNoMachine) {
   std::vector<double> values;
-  for (MachineIndex machine = 0; machine < view.machines.size(); ++machine) {
+  for (MachineIndex machine = first_machine; machine < std::min(view.machines.size(), first_machine + max_count);
+       ++machine) {
     if (view.is_responsive(machine)) values.push_back(get_value(view.machines[machine]));
   }
   std::ranges::sort(values);
@@ -110,10 +112,16 @@ void MachinePolicy::exclude_slow_machines(ConfigurationDraft& draft) {
     return get_available_share(machine) / static_cast<double>(machine.health.load.probe_time);
   };
   const double median_speed = compute_quantile(draft.view, 0.5, get_speed);
-  const double median_round_trip = compute_quantile(draft.view, 0.5, get_round_trip);
+  const double cluster_round_trip = compute_quantile(draft.view, 0.5, get_round_trip);
+  const std::size_t block_size = draft.setup.settings.machines_per_relay;
+  double median_round_trip = 0;
   const bool has_capacity =
       compute_quantile(draft.view, 0.5, get_available_share) >= draft.setup.settings.min_median_available_share;
   for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
+    // A busy relay delays its whole block.
+    if (machine % block_size == 0)
+      median_round_trip =
+          std::max(cluster_round_trip, compute_quantile(draft.view, 0.5, get_round_trip, machine, block_size));
     const MachineView& view = draft.view.machines[machine];
     const bool has_slow_cores = has_capacity && get_speed(view) * draft.setup.settings.min_slowdown < median_speed;
     const bool has_slow_link =

@@ -357,6 +357,15 @@ TEST_F(ControlPlaneTest, VotersDoNotForwardHeartbeatsToAllLateMachines) {
   EXPECT_EQ(deployment.run_command(), Outcome::kFinished) << deployment.failure;
 }
 
+// A busy relay is late in sending its block's heartbeats and in reading the replies.
+TEST_F(ControlPlaneTest, DelayOfARelaysWholeBlockExcludesNoMachine) {
+  SimulatedDeployment deployment(1, 128, 2);
+  for (std::size_t machine = 96; machine < 127; ++machine)
+    deployment.agents[machine].host.link_delay = 6 * kMillisecond;
+  ASSERT_EQ(deployment.run_command(), Outcome::kFinished) << deployment.failure;
+  EXPECT_EQ(deployment.configuration.counters.machines_excluded, 0);
+}
+
 TEST_F(ControlPlaneTest, SlowLinkOfARelayOrBehindOneExcludesOnlyThatMachine) {
   for (const std::size_t slow_machine : {127, 120}) {
     SimulatedDeployment deployment(1, 128, 2);
