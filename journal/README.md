@@ -75,7 +75,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [controller](decisions/controller.md) | Where is the configuration kept? | Paxos in memory | Exclusion after 1.9 s |
 | [control-relays](decisions/control-relays.md) | How do the controller and the launcher reach 1,000 machines? | Through one relay for each 32 | 68 connections and 325 packets/s, against 1,000 and 5,005 |
 | [control-plane-simulation](decisions/control-plane-simulation.md) | How are the launcher and the agents simulated? | Their own code, behind one `Platform` | 40 ms per schedule |
-| [thousand-machines](measurements/thousand-machines.md) | What is serial in the start of 1,000 machines? | See there | |
+| [thousand-machines](measurements/thousand-machines.md) | What is serial at 1,000 machines? | 0.3 s at the start; the stop was cubic | Ready after 6 s on loaded cores |
 | [assignment-epochs](decisions/assignment-epochs.md) | How is an old writer fenced? | The epoch includes the assignment | |
 | [session-placement](decisions/session-placement.md) | Where do sessions and replicas start? | Each session by itself, beside a replica | |
 | [pacing](decisions/pacing.md) | Where does the tail of the commits come from on small machines? | A CPU quota; work that is ahead leaves the core idle | |

@@ -22,10 +22,11 @@ Nodes are stand-ins with quorums, fences and recovery from both peers. They find
 | The launcher crashed when a machine named an added machine as the controller before a voter had sent that configuration | It ignores unknown machines in the status |
 | Only voters send configurations. If all of them had been added while the launcher was cut off, it never saw the run end | It fetches the configuration from a machine that names an unknown controller. The first fix asked only when such a message arrived, and the scenario later caught it missing the last one |
 | The launcher's heartbeats did not share packets | See [relays](control-relays.md) |
+| A run that was interrupted between the commit of a rebuild and its first directories resumed without the rebuild: 1 of 6,000 seeds | The first configuration treats two unrecovered replicas of a group as a rebuild |
 
-A schedule with 6 to 12 machines takes about 40 ms. 1,000 machines that lose a tenth, the controller and the launcher take 5 s and 0.6 GB.
+A schedule with 6 to 12 machines takes about 40 ms. 1,000 machines that lose a tenth, the controller and the launcher take 5 to 11 s on a loaded machine, and 0.6 GB.
 
-Three reports of the checker were its own errors: a launch without some disks may recompute what the other side of a partition has committed, also if only the next launch notices; and a command that asks for `--abandon-disk` is no failure.
+Three kinds of report were the checker's own errors: a launch without some disks may recompute what the other side of a partition has committed, also if only the next launch notices; and a command that asks for `--abandon-disk` is no failure.
 
 ## Planted bugs
 

@@ -18,7 +18,7 @@ A relay is only an optimization: after a timeout the client also connects direct
 
 ## Measurements
 
-The busiest machine or the launcher in the [simulation](control-plane-simulation.md), over two quiet seconds of a run with 10 strategies. Packets are those with data, in both directions.
+The busiest machine or the launcher in the [simulation](control-plane-simulation.md) at d99aa6b2, over two quiet seconds of a run with 10 strategies. Packets are those with data, in both directions.
 
 | Machines | Direct: connections | Packets/s | kB/s | Relays: connections | Packets/s | kB/s |
 |---|---|---|---|---|---|---|

@@ -1,3 +1,39 @@
 # 1,000 machines as processes
 
-**The question for a quiet machine:** which parts of start-up are serial at 1,000 machines, and do connections and control traffic per machine stay constant with relays?
+**The question:** which parts of the start and the end of a run are serial at 1,000 machines, and do connections and control traffic per machine stay constant with [relays](../decisions/control-relays.md)?
+
+`bench/control_scaling.py --machines N --scale 0.0002 --seed 1 --no-kills --strategies 30`, with each agent pinned to one core and its files in memory. Other work loaded the 32 cores in every run, with a load average
+of 30 to 370, so **the times are upper bounds and no comparison**. No quiet machine was available. Each row is one run, and every verdict was correct. Connections are the peaks of those to agents' ports, including readers and verdict tasks.
+
+| Build | Machines | Last node ready, s | Last verdict, s | Connections: median agent | Busiest agent | Launcher |
+|---|---|---|---|---|---|---|
+| 704fc3c | 1,000 | 33.4; 21.7 | 41.9; 30.4 | 6; 7 | 1,163; 1,997 | 1,424; 1,410 |
+| 2a54d005 | 100 | 1.2 | 2.9 | 3 | 69 | 103 |
+| 2a54d005 | 300 | 2.3 | 4.2 | 5 | 158 | 624 |
+| 2a54d005 | 1,000 | 5.7 | 18.6, with 12 false exclusions | 4 | 807 | 919 |
+| eb1f5c26 | 1,000 | 6.0 | 10.4 | 2 | 263 | 236 |
+
+Five more runs at 1,000 machines, on builds between those, were ready after 5.2, 7.5, 9.1, 23.5 and 23.8 s. In the last two the load average passed 250. When cores are starved, replies are late,
+and connections fall back to direct ones, so the peaks above exceed the 68 of the simulation.
+
+## What is serial
+
+CPU time in the [simulation](../decisions/control-plane-simulation.md) with 1,000 machines, 300 strategies and 3,172 nodes. It omits system calls.
+
+| Part | CPU time |
+|---|---|
+| The launcher until all nodes are ready: two queries, two plans, the join and the first configuration | 0.25 s |
+| The controller until then; afterwards | 0.05 s; 25 to 45 ms a second |
+| The launcher while the nodes stop | 22 s, now 0.02 s |
+
+The last was cubic: each poll asked for each machine whether one of its replicas had stalled, and counted the replicas in the loop's condition. A poll took about a second, of which a real launcher has at least one.
+
+## What else delayed the start
+
+| Cause | Change |
+|---|---|
+| Each agent hashed its program during its first request, after copying it into a growing string. That was about 40% of all samples of a run | It hashes a mapping, before it listens |
+| Readiness and seals waited for the progress interval, 2 s at 1,000 machines | They are sent at once |
+| Every agent read the kernel's TCP table after any timeout: 25% of the samples. Agents in one namespace see all connections and timeouts, so this is mostly an effect of the setup | Agents without nodes do not read it, and the script's namespace has a small table |
+
+The gain of each change alone was not measured.

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "cluster/agent/meters/node_ledger.h"
+#include "cluster/agent/meters/pace_meter.h"
 #include "cluster/agent/meters/session_load_meter.h"
-#include "cluster/agent/pace_meter.h"
 #include "cluster/agent/platform.h"
 #include "cluster/controller/control_peer.h"
 

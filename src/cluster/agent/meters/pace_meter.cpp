@@ -1,4 +1,4 @@
-#include "cluster/agent/pace_meter.h"
+#include "cluster/agent/meters/pace_meter.h"
 
 #include <cmath>
 #include <utility>
