@@ -57,14 +57,14 @@ A copy of the packer in Python placed the strategies of seed 7101 on 131 machine
 | GB sent; forwarded by publishers | **12.06**; 5.61 | 12.05; 5.65 | 23.35; 10.45 |
 | Million packets | 7.83 | 7.27 | 14.93 |
 | CPU seconds of the machines, with their tunnels | **4,175** | 3,950 | 6,055 |
-| Of the nodes | **2,050** | 1,905 | 2,231 |
+| Of the nodes | **2,050** | 1,906 | 2,231 |
 | Replicas; hosts; publishers; gateways and engines; workers | 620; 608; 138; 221; 453 | 577; 590; 98; 194; 437 | 494; 757; 203; 312; 452 |
 | Log writes, M | 4.31 | 4.09 | 3.41 |
 | Slices that a parent did not supply; handovers | 811; 89 | 307; 91 | 751; none, but 90 forced moves |
 
 **Bytes fell by 48%, packets by about half, the machines' CPU time by 31 to 35% and the nodes' by 8 to 15%.** So half of the bytes is nearly reached, and half of the CPU time is not. No full night was run with these changes.
 
-After 33 s of the second run, hosts had received 852 MB from replicas, nearly all for restores of books. Those now take only the checkpoint from the journal, and the rest as sections from their publisher.
+After 33 s of the second run, hosts had received 852 MB from replicas, probably nearly all for restores of books. Those now take only the checkpoint from the journal, and the rest as sections from their publisher.
 On 12 namespace machines where every strategy starts late, alternating runs sent 898 and 821 MB instead of 962 and 1,180.
 
 At that time, one publisher had at most 303 connections to other machines, counting both directions, a replica 223, the coordinator 209, an engine 83 and a host 38.
@@ -73,6 +73,6 @@ At that time, one publisher had at most 303 connections to other machines, count
 
 | Cost | Cause |
 |---|---|
-| Replicas and relays are two fifths of the nodes' time, and most of the tunnels' | Each machine has two busy sessions and its own rounds, at about 140 us of a replica for each log write, four fifths of it in the kernel. The release shared each flush among more sessions, at twice the latency |
+| Replicas and relays are two fifths of the nodes' time, and most of the tunnels' | Each machine has two busy sessions and its own rounds, at about 140 us of a replica for each log write, four fifths of it in the kernel. The release shared each flush among more sessions, and its busiest session's commits took 3.2 ms instead of 2.3 |
 | Hosts and gateways build three sets of books | They are separate on purpose, and [each is limited by memory](../decisions/book-building.md#with-a-nights-books) |
 | Workers are a fifth | They do the same steps as before |

@@ -56,6 +56,7 @@ void ManifestCache::add_record(SliceIndex index, ByteSpan record) {
   on_manifest_(manifest);
   const std::scoped_lock lock(mutex_);
   is_complete_ = manifest.info.is_last;
+  if (is_complete_) journal_needed_.notify_one();
 }
 
 void ManifestCache::answer_requests(bool sends_notices) {
@@ -88,7 +89,7 @@ void ManifestCache::update_journal_start() {
   const std::scoped_lock lock(mutex_);
   if (is_needed && parent_ && !journal_start_ && !is_complete_) ++get_counter("manifest_parent_failures");
   journal_start_ = is_needed ? std::optional(get_end_index()) : std::nullopt;
-  if (is_needed || is_complete_) journal_needed_.notify_one();
+  if (is_needed) journal_needed_.notify_one();
 }
 
 void ManifestCache::serve_journal_reads(const std::function<std::unique_ptr<JournalStore>()>& open_store) {

@@ -83,9 +83,8 @@ class ManifestCacheTest : public testing::Test {
 
   void TearDown() override {
     deliver_manifests(kManifestCount);
-    // A tick ends the threads.
-    const Timestamp deadline = get_monotonic_time() + 2 * kParentNoticePeriod;
-    run_until([&] { return get_monotonic_time() > deadline; });
+    // The last manifest ends a publisher's thread.
+    for (const Publisher& publisher : publishers) run_until([&] { return publisher.count == kManifestCount; });
   }
 
   MemoryStore store;
