@@ -107,3 +107,7 @@ The ratio held, but the twentieth had hidden three things:
 - **Light sessions race ahead and saturate the machines.** After 250 s, 38% of all commits were done, while the slowest sessions had made about 80,000 each, at 2.7 ms. A step of the busiest took 2.3 ms in the first 555 s, and 1.8 ms afterwards.
 - **A handover costs more as the day grows,** because its successor reads the feed from the start. That is probably why bytes and CPU time exceed those of 5b9f063, although they were lower at a twentieth.
 - **Progress stood still for up to 140 s,** because some successor always reported from 0. The status also named a broken link for 11 minutes, while that link carried traffic.
+
+## The full night on 500 small machines
+
+**The question:** does the night meet 900 s when each busy session can have a machine and peers of its own, and do start-up, the control plane and the feed's tree hold at that size? A twentieth hid the costs that grow with the day.
