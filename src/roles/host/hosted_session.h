@@ -52,7 +52,9 @@ class HostedSession {
 
   SessionMode get_mode() const { return mode_; }
   void set_mode(SessionMode mode);
-  bool is_follower() const { return mode_ == SessionMode::kFollow || mode_ == SessionMode::kVerify; }
+  bool is_follower() const {
+    return mode_ == SessionMode::kFollow || mode_ == SessionMode::kVerify || mode_ == SessionMode::kSecondary;
+  }
   // Returns what the running worker has reported.
   HandoverStatus read_handover() const;
 
