@@ -33,7 +33,7 @@ from promises.scenario import (Scenario, draw_large_scenario, draw_scenario,  # 
 
 COUNTERS = ["faults_injected", "node_restarts", "worker_restarts", "machines_excluded", "controller_changes",
             "predicted_steps", "failed_predictions", "sessions_handed_over", "journal_stream_moves",
-            "journal_confirmed_extents", "checkpoints_restored", "journal_early_saves", "journal_adopted_proposals"]
+            "journal_confirmed_extents", "checkpoints_restored"]
 
 
 def parse_arguments() -> argparse.Namespace:

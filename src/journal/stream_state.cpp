@@ -2,17 +2,11 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
 #include "base/error.h"
-#include "base/hash.h"
 #include "base/text/text.h"
 
 namespace lomond::journal {
 namespace {
-
-// The first byte of an encoded state.
-constexpr std::uint8_t kBulkFlag = 1;
-constexpr std::uint8_t kProposalFlag = 2;
 
 std::uint64_t get_epoch_end(const StreamState& state, std::size_t history_index) {
   return history_index + 1 < state.history.size() ? state.history[history_index + 1].length : state.get_length();
@@ -20,30 +14,7 @@ std::uint64_t get_epoch_end(const StreamState& state, std::size_t history_index)
 
 bool is_vote(const StreamState& state) { return state.get_position().epoch == state.fence_epoch; }
 
-// A writer that grants proposals appends a record only after it has saved the previous one.
-bool is_proposal_confirmed(const StreamState& holder, const StreamState& state) {
-  if (!holder.has_proposal() || state.record_count <= holder.record_count) return false;
-  return state.record_count > holder.record_count + 1 ||
-         state.digest == hash_bytes(holder.proposal.record, holder.digest);
-}
-
 }  // namespace
-
-void StreamState::append_encoding(Bytes& output) const {
-  const std::uint8_t flags = (is_bulk ? kBulkFlag : 0) | (has_proposal() ? kProposalFlag : 0);
-  Encoder(output).write(flags, fence_epoch, history, record_count, digest, seal, commit_length, expected_length);
-  if (has_proposal()) Encoder(output).write(proposal);
-}
-
-ByteSpan StreamState::read_encoding(ByteSpan input) {
-  Decoder decoder(input);
-  const auto flags = decoder.read<std::uint8_t>();
-  if ((flags & ~(kBulkFlag | kProposalFlag)) != 0) throw Error("malformed stream state: flags={} is unknown", flags);
-  is_bulk = (flags & kBulkFlag) != 0;
-  decoder.read_into(fence_epoch, history, record_count, digest, seal, commit_length, expected_length);
-  proposal = (flags & kProposalFlag) != 0 ? decoder.read<Proposal>() : Proposal();
-  return decoder.get_remainder();
-}
 
 // An epoch has one writer, so two logs that contain it are equal for as long as both stay in it.
 std::uint64_t get_common_length(const StreamState& left, const StreamState& right) {
@@ -64,8 +35,7 @@ CommittedPrefix prove_commits(std::span<StreamState* const> copies) {
   for (StreamState* state : copies) {
     for (const StreamState* other : copies) {
       if (other != state && is_vote(*state) && is_vote(*other) && state->fence_epoch == other->fence_epoch) {
-        state->commit_length = std::max(
-            state->commit_length, get_common_length(*state, *other) + (is_proposal_confirmed(*other, *state) ? 1 : 0));
+        state->commit_length = std::max(state->commit_length, get_common_length(*state, *other));
       }
     }
   }

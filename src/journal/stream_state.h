@@ -9,7 +9,6 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
 #include "journal/extent.h"
 
 namespace lomond::journal {
@@ -29,23 +28,10 @@ struct EpochStart {
   std::uint64_t length = 0;
 };
 
-// A writer numbers the permissions that it gives to replicas to store proposals, from 1.
-using Grant = std::uint64_t;
-
-inline constexpr std::size_t kMaxProposalSize = 2 << 10;
-
-// A secondary instance's candidate for the record after a log. Any record at that index replaces it, and a new writer
-// appends it, because an equal record may have been delivered. See journal/decisions/secondary-instance.md.
-struct Proposal {
-  Grant grant = 0;  // 0 if there is none.
-  Bytes record;
-};
-
 // The end of a log. In any quorum, the log with the greatest position contains every commit.
 struct LogPosition {
   Epoch epoch;
   std::uint64_t length = 0;
-  Grant grant = 0;  // Of its proposal.
 
   auto operator<=>(const LogPosition&) const = default;
 };
@@ -60,17 +46,10 @@ struct StreamState {
   Seal seal = kNoSeal;
   std::uint64_t commit_length = 0;    // This prefix of this log is known to be committed.
   std::uint64_t expected_length = 0;  // Was committed before the last restart. Exceeds a log that lost records.
-  Proposal proposal;
 
-  void append_encoding(Bytes& output) const;
-  ByteSpan read_encoding(ByteSpan input);
-
-  bool has_proposal() const { return proposal.grant != 0; }
   bool is_sealed() const { return seal != kNoSeal; }
   std::uint64_t get_length() const { return record_count + (is_sealed() ? 1 : 0); }
-  LogPosition get_position() const {
-    return {history.empty() ? Epoch{} : history.back().epoch, get_length(), proposal.grant};
-  }
+  LogPosition get_position() const { return {history.empty() ? Epoch{} : history.back().epoch, get_length()}; }
   std::uint64_t get_committed_record_count() const { return std::min(commit_length, record_count); }
   bool is_seal_committed() const { return commit_length > record_count; }
   bool is_created() const { return fence_epoch != Epoch{}; }

@@ -61,15 +61,13 @@ void Session::open_stream() {
   sink_ = store_.open_sink(setup_.stream, StreamClass::kDependent);
   writer_.emplace(*sink_);
   if (sink_->get_record_count() == 0) sink_->append_record(encode_session_header(setup_.header));
-  if (setup_.staged_record != nullptr) {
-    if (const Bytes record = setup_.staged_record->find_record(sink_->get_record_count()); !record.empty()) {
-      sink_->append_record(record);
-      sink_->wait_for_commit();
-    }
-    // The stream may reach the staged record's index again, with other records before it.
-    if (sink_->may_have_lost_records()) setup_.staged_record->clear_records();
+  if (setup_.staged_record == nullptr) return;
+  if (const Bytes record = setup_.staged_record->find_record(sink_->get_record_count()); !record.empty()) {
+    sink_->append_record(record);
+    sink_->wait_for_commit();
   }
-  if (sink_->get_record_count() > 1) writer_->reset_context();  // See EntryContext::has_takeover_marker.
+  // The stream may reach the staged record's index again, with other records before it.
+  if (sink_->may_have_lost_records()) setup_.staged_record->clear_records();
 }
 
 // It restores no checkpoint, so that a defect in on_load cannot change a session that was running well.

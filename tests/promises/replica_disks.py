@@ -12,7 +12,6 @@ from promises.encoding import Decoder, decompress_bytes, hash_bytes
 FRAME_HEADER = struct.Struct("<Q4sIIIQ")
 LOG_ALIGNMENT = 4096
 FINAL_SEAL = 1
-BULK_FLAG, PROPOSAL_FLAG = 1, 2
 
 
 @dataclass
@@ -24,7 +23,6 @@ class Update:
     end_digest: int | None  # A short update has none.
     is_bulk: bool
     seal: int
-    proposal: bytes | None = None  # A secondary instance's candidate for the next record.
     records: bytes = b""
 
 
@@ -49,14 +47,10 @@ def read_frames(path: Path, alignment: int) -> Iterator[tuple[Decoder, bytes]]:
 
 
 def read_update(decoder: Decoder) -> Update:
-    sequence, first_index, first_digest, flags, *_fence_epoch = decoder.read_fields("uuu1uu")
+    sequence, first_index, first_digest, is_bulk, *_fence_epoch = decoder.read_fields("uuu1uu")
     decoder.read_vector("uuu")  # The history of epochs.
     _record_count, end_digest, seal, *_lengths = decoder.read_fields("uuuuu")
-    update = Update(sequence, first_index, first_digest, end_digest, bool(flags & BULK_FLAG), seal)
-    if flags & PROPOSAL_FLAG:
-        decoder.read_unsigned()  # The grant.
-        update.proposal = decoder.read_string()
-    return update
+    return Update(sequence, first_index, first_digest, end_digest, bool(is_bulk), seal)
 
 
 def read_short_update(decoder: Decoder) -> Update:
@@ -92,7 +86,7 @@ def read_log(path: Path) -> Iterator[tuple[str, Update]]:
 
 
 def apply_updates(extent: str, updates: list[Update]) -> list[bytes]:
-    """Returns the extent's records and its link or proposal, up to the first update that does not continue the hash chain."""
+    """Returns the extent's records and link, up to the first update that does not continue the hash chain."""
     records: list[bytes] = []
     digests = [0]
     for update in updates:
@@ -107,8 +101,6 @@ def apply_updates(extent: str, updates: list[Update]) -> list[bytes]:
             raise ValueError(f"the records from first_index={update.first_index} do not match their digest")
         if update.seal > FINAL_SEAL:
             records.append(Link(f"{extent.partition('@')[0]}@{update.seal:016x}".encode()))
-        elif update.proposal is not None:
-            records.append(update.proposal)
     return records
 
 

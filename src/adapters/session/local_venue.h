@@ -21,20 +21,4 @@ class LocalVenue final : public VenueLink {
   SliceSource& slices_;
 };
 
-// Replaces the gateway for a secondary instance of a `live` session, which expects it to reply as the local venue does.
-class EchoedVenue final : public VenueLink {
- public:
-  EchoedVenue(const SessionConfig& config, SliceSource& slices) : venue_(config, slices) {}
-
-  // Each request comes twice: for the local venue, and then for the gateway.
-  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
-    if (reply_ != nullptr) return std::exchange(reply_, nullptr);
-    return reply_ = venue_.exchange_orders(request);
-  }
-
- private:
-  LocalVenue venue_;
-  const ExchangeReply* reply_ = nullptr;
-};
-
 }  // namespace lomond

@@ -14,8 +14,6 @@ constexpr double kStepOverhead = 200e-6;
 constexpr double kPeerRoundOverhead = 100e-6;
 // Without a local replica, a commit waits for two other machines instead of the first of two.
 constexpr double kRemoteQuorumFactor = 1.5;
-// A session that moves next to one with a secondary instance waits this many times as long for its own quorum.
-constexpr double kSecondarySpeedup = 1.35;
 
 // All times are in the unit of SessionLoad.
 struct MachineModel {
@@ -31,7 +29,6 @@ struct MachineModel {
   double unmeasured_load = 0;  // The planned load per core of its other nodes.
   bool is_critical = false;
   bool has_move = false;
-  bool has_secondary = false;  // A further session would delay that instance, which no measurement here shows.
   bool is_settled = true;
 };
 
@@ -77,10 +74,6 @@ std::vector<MachineModel> model_machines(const ConfigurationDraft& draft, const 
     }
   }
   for (const SessionMove& move : draft.moves) {
-    if (move.phase == MovePhase::kSecondary) {
-      models[draft.nodes[move.successor].machine].has_secondary = true;
-      continue;
-    }
     for (const NodeIndex host : {move.source, move.successor}) models[draft.nodes[host].machine].has_move = true;
   }
   return models;
@@ -141,7 +134,7 @@ std::optional<MoveCandidate> find_best_move(const ConfigurationDraft& draft, con
     if (source_time > max_time || !is_due(load.session) || !is_session_movable(draft, host, load.session)) continue;
     for (const MachineIndex machine : list_targets(draft, host)) {
       const MachineModel& target = models[machine];
-      if (draft.setup.machines[machine].is_spare || !target.is_settled || target.has_secondary) continue;
+      if (draft.setup.machines[machine].is_spare || !target.is_settled) continue;
       // The follower repeats the day so far, while the session continues on the source.
       const double replay_time = predict_compute_time(source, target, load) + load.book_time / target.core_count;
       if (replay_time > settings.max_follower_share * load.total_time) continue;
@@ -167,12 +160,7 @@ void BalancePolicy::balance_sessions(ConfigurationDraft& draft) {
   next_time_ = now + kBalanceInterval;
   start_time_ = std::min(start_time_, now);
   const double history_duration = settings.history_share * static_cast<double>(now - start_time_);
-  std::vector<double> latency_factors(draft.machines.size(), 1);
-  for (const SessionMove& move : draft.moves) {
-    if (move.phase == MovePhase::kSecondary) latency_factors[draft.nodes[move.source].machine] = kSecondarySpeedup;
-  }
-  history_.add_reports(draft.view, 1 - kBalanceInterval / std::max<double>(history_duration, kBalanceInterval),
-                       latency_factors);
+  history_.add_reports(draft.view, 1 - kBalanceInterval / std::max<double>(history_duration, kBalanceInterval));
   std::vector<MachineModel> models = model_machines(draft, history_);
   std::vector<MachineIndex> sources;
   for (MachineIndex machine = 0; machine < models.size(); ++machine) {
@@ -184,9 +172,7 @@ void BalancePolicy::balance_sessions(ConfigurationDraft& draft) {
   std::ranges::sort(sources, std::greater(), [&](MachineIndex machine) { return models[machine].time; });
   const double min_time = settings.min_critical_share * std::ranges::max(models, {}, &MachineModel::time).time;
   for (const MachineIndex machine : sources) {
-    const std::size_t secondary_count = std::ranges::count(draft.moves, MovePhase::kSecondary, &SessionMove::phase);
-    if (models[machine].time < min_time ||
-        draft.moves.size() - secondary_count > draft.machines.size() / settings.machines_per_move)
+    if (models[machine].time < min_time || draft.moves.size() > draft.machines.size() / settings.machines_per_move)
       break;
     if (!models[machine].is_settled) continue;
     const std::optional<MoveCandidate> move = find_best_move(

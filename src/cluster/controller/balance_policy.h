@@ -10,7 +10,6 @@ namespace lomond {
 class BalancePolicy {
  public:
   void balance_sessions(ConfigurationDraft& draft);
-  const LoadHistory& get_history() const { return history_; }
 
  private:
   Timestamp start_time_ = kNever;

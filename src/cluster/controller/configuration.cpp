@@ -12,11 +12,9 @@ std::vector<SessionAssignment> Configuration::list_sessions(const LaunchSetup& s
 
 std::vector<SessionMode> Configuration::list_session_modes(const LaunchSetup& setup, NodeIndex host) const {
   const std::vector<SessionAssignment>& sessions = get_spec(setup, host).sessions;
-  if (const SessionMove* move = find_move_to(host)) {
-    if (move->phase == MovePhase::kSecondary) return std::vector(sessions.size(), SessionMode::kSecondary);
+  if (const SessionMove* move = find_move_to(host))
     return std::vector(sessions.size(),
                        move->phase == MovePhase::kFollowing ? SessionMode::kFollow : SessionMode::kVerify);
-  }
   std::vector modes(sessions.size(), SessionMode::kRun);
   const auto set_modes = [&](const std::vector<SessionAssignment>& selection, SessionMode mode) {
     for (const SessionAssignment session : selection)
@@ -24,7 +22,7 @@ std::vector<SessionMode> Configuration::list_session_modes(const LaunchSetup& se
   };
   set_modes(nodes[host].departed_sessions, SessionMode::kAbsent);
   for (const SessionMove& move : moves) {
-    if (move.source == host && (move.phase == MovePhase::kPausing || move.phase == MovePhase::kReleasing)) {
+    if (move.source == host && move.phase != MovePhase::kFollowing) {
       set_modes(get_spec(setup, move.successor).sessions,
                 move.phase == MovePhase::kPausing ? SessionMode::kPause : SessionMode::kAbsent);
     }

@@ -109,7 +109,6 @@ enum class MovePhase : std::uint8_t {
   kFollowing,  // The successor replays the streams, while the source continues them.
   kPausing,    // The source commits what it has and waits, until the successor has reproduced exactly that.
   kReleasing,  // The source ends its workers. The move can no longer be cancelled.
-  kSecondary,  // No move: the successor runs a secondary instance of the session, and never gets it.
 };
 
 // A move that nothing forces. It concerns all sessions of the host `successor`, which is added for it.
@@ -127,7 +126,6 @@ enum class SessionMode : std::uint8_t {
   kFollow,
   kVerify,  // As kFollow, and it reports how many records it has reproduced.
   kAbsent,
-  kSecondary,
 };
 
 // With kSuspended, every strategy has finished except the suspended ones.

@@ -70,15 +70,6 @@ struct ControlSettings {
   Duration move_interval = 2 * kSessionLoadPeriod;
   // Of the run so far: the period over which loads are averaged. It also lengthens move_interval.
   double history_share = 0.2;
-  // False with predicted orders, whose records a secondary instance does not compute.
-  bool has_secondaries = true;
-  // Most placements of a run's first seconds do not last, and a move ends a secondary instance.
-  Duration secondary_delay = 4 * kSessionLoadPeriod;
-  // A session gets a secondary instance with this share of the most remaining steps, or with min_critical_share.
-  double min_secondary_step_share = 0.6;
-  // Of a session's active time. One that computes more gains little, and its secondary would hardly catch up.
-  double max_secondary_compute_share = 0.35;
-  double min_idle_share_for_secondary = 0.3;
   // A wider outage is more likely to end than to be worth the restarts, so it must last for the failure timeout.
   std::size_t max_immediate_exclusion_count = 2;
   // Each new host builds its own books, so a wider spread costs more than it gains.

@@ -96,7 +96,6 @@ std::optional<Configuration> Controller::plan_configuration(const Configuration&
     limit_sequencer_wait(draft, sequencer_waits_);
     link_policy_.avoid_broken_links(draft);
     balance_policy_.balance_sessions(draft);
-    secondary_policy_.place_secondaries(draft, balance_policy_.get_history());
     replace_voters(draft);
     release_leaving_machines(draft);
     add_ports(draft);

@@ -8,7 +8,6 @@
 #include "cluster/controller/pace_policy.h"
 #include "cluster/controller/peer_messages.h"
 #include "cluster/controller/replica_policy.h"
-#include "cluster/controller/secondary_policy.h"
 
 namespace lomond {
 
@@ -33,7 +32,6 @@ class Controller {
   MovePolicy move_policy_;
   BalancePolicy balance_policy_;
   PacePolicy pace_policy_;
-  SecondaryPolicy secondary_policy_;
   LinkPolicy link_policy_;
   ReplicaPolicy replica_policy_;
   ConditionTimer<NodeIndex> sequencer_waits_;

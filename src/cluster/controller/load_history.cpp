@@ -10,14 +10,14 @@ constexpr double kMedianLatencyWeight = 1;
 
 }  // namespace
 
-void LoadHistory::add_reports(const ClusterView& view, double decay, std::span<const double> latency_factors) {
+void LoadHistory::add_reports(const ClusterView& view, double decay) {
   latencies_.resize(view.machines.size());
   for (MachineIndex machine = 0; machine < view.machines.size(); ++machine) {
     const MachineHealth& health = view.machines[machine].health;
     WeightedSum& latency = latencies_[machine];
     latency = {decay * latency.sum, decay * latency.weight};
     if (!view.is_responsive(machine)) continue;
-    if (health.quorum_latency > 0) latency.add_value(latency_factors[machine] * health.quorum_latency, 1);
+    if (health.quorum_latency > 0) latency.add_value(health.quorum_latency, 1);
     for (const SessionLoad& load : health.session_loads) {
       if (load.remaining_share <= 0) continue;
       SessionSums& sums = sessions_[load.session];

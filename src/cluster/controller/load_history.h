@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <span>
 
 #include "cluster/controller/cluster_view.h"
 
@@ -11,9 +10,8 @@ namespace lomond {
 
 class LoadHistory {
  public:
-  // Call it at regular intervals. Earlier reports then keep the share `decay` of their weight. Each machine's
-  // quorum latency is multiplied by its factor.
-  void add_reports(const ClusterView& view, double decay, std::span<const double> latency_factors);
+  // Call it at regular intervals. Earlier reports then keep the share `decay` of their weight.
+  void add_reports(const ClusterView& view, double decay);
   // `latest` is the session's load in the last report of its machine.
   SessionLoad get_session_load(const SessionLoad& latest) const;
   // By machine. One with few measurements is near the median. All are 0 without any.

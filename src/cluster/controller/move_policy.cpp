@@ -37,14 +37,14 @@ bool pin_failed_sessions(ConfigurationDraft& draft, const SessionMove& move) {
 
 bool is_session_movable(const ConfigurationDraft& draft, NodeIndex host, SessionAssignment session) {
   const auto is_moving = [&](const SessionMove& move) {
-    return move.source == host && move.phase != MovePhase::kSecondary &&
-           std::ranges::count(draft.get_spec(move.successor).sessions, session) > 0;
+    return move.source == host && std::ranges::count(draft.get_spec(move.successor).sessions, session) > 0;
   };
   return std::ranges::count(draft.pinned_sessions, session) == 0 && std::ranges::none_of(draft.moves, is_moving) &&
          std::ranges::count(draft.suspensions, session.strategy_index, &Suspension::strategy_index) == 0;
 }
 
-bool prepare_target(ConfigurationDraft& draft, MachineIndex target) {
+bool start_move(ConfigurationDraft& draft, NodeIndex source, const std::vector<SessionAssignment>& sessions,
+                MachineIndex target) {
   constexpr std::size_t kMaxAddedNodeCount = 3;
   // Forced moves get the last quarter.
   if (draft.nodes.size() + kMaxAddedNodeCount > kMaxNodeCount / 4 * 3) return false;
@@ -52,12 +52,6 @@ bool prepare_target(ConfigurationDraft& draft, MachineIndex target) {
   if (draft.find_first_node(Role::kPublisher) < draft.setup.topology.size() &&
       std::ranges::none_of(draft.list_stateless_nodes(target), is_publisher))
     draft.add_node({.role = Role::kPublisher, .is_added_for_move = true}, target);
-  return true;
-}
-
-bool start_move(ConfigurationDraft& draft, NodeIndex source, const std::vector<SessionAssignment>& sessions,
-                MachineIndex target) {
-  if (!prepare_target(draft, target)) return false;
   const NodeIndex successor = draft.add_host(source, sessions, target);
   draft.added_nodes.back().is_added_for_move = true;
   draft.nodes[successor].has_left_slow_machine |=
@@ -72,7 +66,6 @@ void MovePolicy::advance_moves(ConfigurationDraft& draft) {
 }
 
 void MovePolicy::advance_move(ConfigurationDraft& draft, SessionMove& move) {
-  if (move.phase == MovePhase::kSecondary) return;
   const ControlTimeouts& timeouts = draft.setup.timeouts;
   const NodeHealth& successor = draft.get_health(move.successor);
   const Duration duration = phases_.observe_condition({move.successor, move.phase}, draft.view.now);

@@ -8,9 +8,7 @@ namespace lomond {
 
 // Returns whether the session of `host` is neither pinned nor moving.
 bool is_session_movable(const ConfigurationDraft& draft, NodeIndex host, SessionAssignment session);
-// Adds a publisher on `target` if that has none, for a host that follows. Returns false at the node limit.
-bool prepare_target(ConfigurationDraft& draft, MachineIndex target);
-// Adds the successor on `target`. Returns false at the node limit.
+// Adds the successor on `target`, with a publisher if that has none. Returns false at the node limit.
 bool start_move(ConfigurationDraft& draft, NodeIndex source, const std::vector<SessionAssignment>& sessions,
                 MachineIndex target);
 

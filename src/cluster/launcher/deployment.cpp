@@ -79,7 +79,6 @@ Deployment::Deployment(Arguments arguments) : arguments_(std::move(arguments)) {
            .tape_size = arguments_.archive.get_tape_size()};
   RunSpec& spec = plan_.cluster.record.spec;
   spec.text.clear();
-  plan_.setup.settings.has_secondaries &= !spec.cluster.has_predictors && spec.cluster.prediction_directory.empty();
   plan_.cluster.feed_symbols =
       unite_selections(spec.strategies, [](const StrategySpec& strategy) { return strategy.sim.strategy.symbols; });
   if (const std::optional<StrategyBatch> batch = layout.batch) {

@@ -22,9 +22,6 @@ enum class SessionPath : std::uint8_t { kLive, kSim, kReplay, kReplaySim, kAudit
 inline constexpr std::array<std::string_view, 6> kSessionPathNames{"live",       "sim",       "replay",
                                                                    "replay-sim", "audit-sim", "audit-live"};
 
-// Replaces the path's name in work/ for a secondary instance, whose files are no outputs.
-inline constexpr std::string_view kSecondaryWorkName = "secondary";
-
 constexpr std::string_view get_name(Role role) { return kRoleNames[static_cast<std::size_t>(role)]; }
 constexpr std::string_view get_name(SessionPath path) { return kSessionPathNames[static_cast<std::size_t>(path)]; }
 

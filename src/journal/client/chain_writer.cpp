@@ -30,7 +30,6 @@ void ChainWriter::use_writer(std::unique_ptr<StreamWriter> writer) {
   previous_writer_ = std::exchange(writer_, std::move(writer));
   group_index_ = router_.find_group(cursor_.extent);
   writer_->set_commit_handler([this](const RecordBatch& records) { handle_commit(records); });
-  writer_->set_accepts_proposals(placement_ == Placement::kMovable);
 }
 
 StreamWriter::Status ChainWriter::get_status() const {
@@ -52,9 +51,8 @@ void ChainWriter::handle_commit(RecordBatch records) {
     records = {cursor_.first_index, cursor_.first_index};
   } else if (get_phase() != Phase::kWriting) {
     move_.reset();
-  } else if (placement_ == Placement::kMovable && is_saved() && !is_sealed()) {
+  } else if (placement_ == Placement::kMovable && is_committed() && !is_sealed()) {
     advance_move();
-    writer_->set_accepts_proposals(!move_);
   }
   if (on_commit_) on_commit_(records);
 }
@@ -82,8 +80,7 @@ void ChainWriter::advance_move() {
     ++failed_move_count_;
     move_.reset();
   }
-  // After an early save, the caller may append at any time.
-  if (move_ && move_->writer->is_on_all_replicas() && !writer_->is_saved_early()) {
+  if (move_ && move_->writer->is_on_all_replicas()) {
     writer_->append_seal(move_->link);
     if (is_bug_planted("append_before_link_commit")) {
       writer_->set_commit_handler([](const RecordBatch&) {});

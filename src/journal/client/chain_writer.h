@@ -25,8 +25,7 @@ class ChainWriter {
   using Phase = StreamWriter::Phase;
 
   // With kMovable, it moves the stream to a local group whose replicas all answer, if its group is no such one. Appends
-  // then require is_saved, which stays false from the last commit in one group until the next can be used. Such a
-  // writer also accepts proposals.
+  // then require is_committed, which stays false from the last commit in one group until the next can be used.
   enum class Placement : std::uint8_t { kFixed, kMovable };
 
   ChainWriter(GroupRouter& router, std::string stream, bool is_bulk, std::uint64_t epoch_number, Placement placement);
@@ -48,7 +47,6 @@ class ChainWriter {
   std::uint64_t get_record_count() const { return cursor_.first_index + writer_->get_record_count(); }
   bool is_sealed() const { return writer_->get_seal() == kFinalSeal; }
   bool is_committed() const { return writer_->is_committed(); }
-  bool is_saved() const { return writer_->is_saved(); }
   std::size_t get_uncommitted_size() const { return writer_->get_uncommitted_size(); }
   // Its digest is that of the last extent that has records.
   StreamWriter::Status get_status() const;

@@ -13,8 +13,6 @@
 namespace lomond::journal {
 namespace {
 
-constexpr std::uint64_t kMaxSecondaryLag = 4;  // In records.
-
 bool is_writer_epoch(Epoch epoch) { return epoch.owner_id % 2 == 1; }
 
 }  // namespace
@@ -49,12 +47,7 @@ void StreamWriter::append_records(std::span<const ByteSpan> records) {
   log_.record_count += records.size();
   if (is_bulk_ && !records.empty()) delegate_records(was_committed);
   const std::size_t size = records_.get_memory_size();
-  for (int index = 0; index < kReplicaCount; ++index) {
-    // A secondary that keeps up gets the record with its notice, in one packet.
-    const bool awaits_notice = secondary_ && secondary_->replica_index == index &&
-                               secondary_->proposed_length + kMaxSecondaryLag > log_.record_count;
-    if (!awaits_notice) queue_appends(index, size - uncommitted_size_);
-  }
+  for (int index = 0; index < kReplicaCount; ++index) queue_appends(index, size - uncommitted_size_);
   set_uncommitted_size(size);
 }
 
@@ -126,47 +119,8 @@ Timestamp StreamWriter::handle_flush(int replica_index, const FlushedLength& flu
     if (flush.length < replica.sent_length) group_.queues_[replica_index].unflushed.push_back(link);
   }
   if (is_bug_planted("commit_on_one_acknowledgement")) commit_prefix(flush.length);
-  if (secondary_ && replica_index != secondary_->replica_index) {
-    notify_secondary(replica_index, flush.length, now);
-  } else if (secondary_ && flush.proposal && flush.proposal->grant == secondary_->grant) {
-    secondary_->proposed_length = flush.length + 1;
-    secondary_->proposed_digest = flush.proposal->digest;
-  }
   commit_flushed_prefix();
-  if (secondary_) save_proposed_record();
   return send_time;
-}
-
-// The first notice is also the grant.
-void StreamWriter::notify_secondary(int replica_index, std::uint64_t length, Timestamp now) {
-  Secondary& secondary = *secondary_;
-  queue_appends(secondary.replica_index);
-  if (!accepts_proposals_ || phase_ != Phase::kWriting || length <= secondary.notified_length ||
-      log_.commit_length < secondary.min_commit_length)
-    return;
-  if (replicas_[secondary.replica_index].sent_length < length) group_.send_appends(secondary.replica_index, now);
-  if (group_.environment.is_congested(secondary.replica_index)) return;
-  secondary.notified_length = length;
-  group_.environment.send_request(secondary.replica_index,
-                                  FlushNotice{session_id_, secondary.grant, length,
-                                              static_cast<std::uint8_t>(replica_index), *group_.views_[replica_index]});
-  group_.environment.flush_output(secondary.replica_index);
-}
-
-void StreamWriter::save_proposed_record() {
-  static Counter& early_count = get_counter("journal_early_saves");
-  const std::uint64_t length = log_.get_length();
-  if (!accepts_proposals_ || is_saved() || is_sealed() || secondary_->proposed_length != length) return;
-  if (secondary_->proposed_digest != records_.get_end_digest() && !is_bug_planted("accept_other_proposal")) return;
-  group_.visit_quorums([&](int first_index, int second_index) {
-    if (second_index == secondary_->replica_index) std::swap(first_index, second_index);
-    if (first_index == secondary_->replica_index && replicas_[second_index].flushed_length == length)
-      early_saved_length_ = length;
-  });
-  if (!is_saved()) return;
-  ++early_count;
-  ++group_.progress_count;
-  if (on_commit_) on_commit_(records_.get_records(log_.commit_length, log_.commit_length));
 }
 
 void StreamWriter::reset_replica(int replica_index) {
@@ -178,7 +132,6 @@ void StreamWriter::reset_replica(int replica_index) {
   replica.unsent_link.unlink();
   replica.unflushed_link.unlink();
   fenced_logs_[replica_index].reset();
-  if (secondary_ && secondary_->replica_index == replica_index) secondary_.reset();
 }
 
 void StreamWriter::handle_reply(int replica_index, const Reply& reply) {
@@ -188,12 +141,6 @@ void StreamWriter::handle_reply(int replica_index, const Reply& reply) {
     replica.sent_length = std::min(replica.sent_length, resend->length);
   } else if (const auto* state = std::get_if<StateReply>(&reply); state && state->requested_epoch == epoch_) {
     handle_state(replica_index, *state);
-  } else if (const auto* secondary = std::get_if<SecondaryReply>(&reply)) {
-    if (secondary->is_attached) {
-      secondary_ = {replica_index, ++last_grant_, early_saved_length_};
-    } else if (secondary_ && secondary_->replica_index == replica_index) {
-      secondary_.reset();
-    }
   }
 }
 
@@ -277,18 +224,11 @@ void StreamWriter::adopt_log(int first_index, int second_index) {
     return;
   source_index_ = first->get_position() > second->get_position() ? first_index : second_index;
   adopted_log_ = *fenced_logs_[source_index_];
-  if (is_bug_planted("adopt_without_proposal")) adopted_log_.proposal = {};
   adopted_log_.history.push_back({epoch_, adopted_log_.get_length()});
   log_ = adopted_log_;
   retained_length_ = log_.commit_length = log_.get_length();
   records_ = RecordQueue(log_.record_count, log_.digest);
   adoption_rebuild_number_ = std::max(replicas_[first_index].rebuild_number, replicas_[second_index].rebuild_number);
-  if (log_.has_proposal()) {
-    ++get_counter("journal_adopted_proposals");
-    const Proposal proposal = std::exchange(log_.proposal, {});
-    records_.append_records(std::array{ByteSpan(proposal.record)});
-    ++log_.record_count;
-  }
   phase_ = Phase::kAdopting;
   // The only replica that has the end of this log may fail, and another quorum must then choose again.
   adoption_deadline_ = log_.get_length() == 0 ? kNever : group_.environment.get_time() + adoption_timeout_;
@@ -327,9 +267,8 @@ void StreamWriter::confirm_commits() {
   group_.visit_quorums([&](int first_index, int second_index) {
     const ReplicaProgress& first = replicas_[first_index];
     const ReplicaProgress& second = replicas_[second_index];
-    is_on_quorum |=
-        std::max(first.rebuild_number, second.rebuild_number) == rebuilds_.last &&
-        std::min(first.flushed_length, second.flushed_length) >= std::max(log_.commit_length, early_saved_length_);
+    is_on_quorum |= std::max(first.rebuild_number, second.rebuild_number) == rebuilds_.last &&
+                    std::min(first.flushed_length, second.flushed_length) >= log_.commit_length;
   });
   if (!is_on_quorum) return;
   adoption_rebuild_number_ = rebuilds_.confirmed = rebuilds_.last;
@@ -340,7 +279,6 @@ void StreamWriter::confirm_commits() {
 }
 
 void StreamWriter::commit_prefix(std::uint64_t length) {
-  if (phase_ == Phase::kAdopting && length < log_.get_length()) return;  // It has appended a proposal.
   if (std::exchange(phase_, Phase::kWriting) == Phase::kWriting && length <= log_.commit_length) return;
   LOMOND_CHECK(length <= log_.get_length(), "stream {}: flushed length={} exceeds {}", stream_, length,
                log_.get_length());
@@ -402,8 +340,7 @@ std::optional<Append> StreamWriter::take_append(int replica_index, std::size_t m
     link.entry_time = now;
     group_.queues_[replica_index].unflushed.push_back(link);
   }
-  return Append{session_id_, phase_ == Phase::kWriting ? log_.commit_length : 0, batch,
-                batch.records.empty() ? log_.seal : kNoSeal,
+  return Append{session_id_, log_.commit_length, batch, batch.records.empty() ? log_.seal : kNoSeal,
                 forwarding_ && forwarding_->replica_index == replica_index && !batch.records.empty()};
 }
 

@@ -45,12 +45,7 @@ class StreamWriter final : public ClientSession {
   void append_records(std::span<const ByteSpan> records);
   void append_seal(Seal seal = kFinalSeal);
 
-  // Lets a record be *saved* before it is committed: by one replica's flush, and another's flush of an equal proposal.
-  // The caller must append one record at a time, each after is_saved.
-  void set_accepts_proposals(bool accepts_proposals) { accepts_proposals_ = accepts_proposals; }
-
-  // `handler` is called after each commit, with its records, after a record is saved early, and when the writer stops.
-  // It may only append a seal.
+  // `handler` is called after each commit, with its records, and when the writer stops. It may only append a seal.
   void set_commit_handler(std::function<void(const RecordBatch&)> handler) { on_commit_ = std::move(handler); }
 
   Phase get_phase() const { return phase_; }
@@ -63,8 +58,6 @@ class StreamWriter final : public ClientSession {
   Seal get_seal() const { return log_.seal; }
   bool is_sealed() const { return log_.is_sealed(); }
   bool is_committed() const { return log_.commit_length == log_.get_length(); }
-  bool is_saved_early() const { return early_saved_length_ != 0 && early_saved_length_ == log_.get_length(); }
-  bool is_saved() const { return is_committed() || is_saved_early(); }
   // Whether it is writing, and each replica is available and has flushed the log.
   bool is_on_all_replicas() const;
   std::size_t get_uncommitted_size() const { return uncommitted_size_; }
@@ -98,16 +91,6 @@ class StreamWriter final : public ClientSession {
     WriterLink unflushed_link;
   };
 
-  // The replica that has the stream's secondary instance.
-  struct Secondary {
-    int replica_index;
-    Grant grant;
-    std::uint64_t min_commit_length;  // The grant would outrank a proposal that has saved a record below it.
-    std::uint64_t notified_length = 0;
-    std::uint64_t proposed_length = 0;  // Of the log with its last flushed proposal.
-    std::uint64_t proposed_digest = 0;
-  };
-
   // Returns when the oldest append that `flush` answers was sent, or kNever.
   Timestamp handle_flush(int replica_index, const FlushedLength& flush, Timestamp now);
   // Returns the next records for the replica, and leaves its queue of unsent writers if no more remain.
@@ -124,8 +107,6 @@ class StreamWriter final : public ClientSession {
   void commit_flushed_prefix();
   void check_rebuilt_group();
   void confirm_commits();
-  void notify_secondary(int replica_index, std::uint64_t length, Timestamp now);
-  void save_proposed_record();
   void release_records();
   void delegate_records(bool was_committed);
   void check_forwarding();
@@ -144,10 +125,6 @@ class StreamWriter final : public ClientSession {
   std::size_t uncommitted_size_ = 0;
   std::function<void(const RecordBatch&)> on_commit_;
   StreamState log_;
-  bool accepts_proposals_ = false;
-  std::optional<Secondary> secondary_;
-  Grant last_grant_ = 0;
-  std::uint64_t early_saved_length_ = 0;
 
   std::string stream_;
   bool is_bulk_;

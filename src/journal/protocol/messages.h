@@ -97,28 +97,8 @@ struct TransferRequest {
   StreamState log;
 };
 
-// From a secondary instance. Answered by a RecordsReply once the record `index` is saved, or the seal is committed. The
-// replica stores `record` as its proposal if it continues the log and the writer has given a grant.
-struct ProposeRequest {
-  SessionId session_id;
-  std::string stream;
-  std::uint64_t index;
-  std::uint64_t digest;  // Of the records before `index`.
-  std::optional<ByteSpan> record;
-};
-
-// From a writer to the replica that has its secondary instance: another replica has flushed the log up to `length`.
-struct FlushNotice {
-  SessionId session_id;
-  Grant grant;
-  std::uint64_t length;
-  std::uint8_t replica_index;
-  Incarnations view;  // That replica's.
-};
-
-using Request =
-    std::variant<HelloRequest, FenceRequest, AdoptRequest, RoundRequest, QueryRequest, ReadRequest, CloseRequest,
-                 SubscribeRequest, TransferRequest, ConfirmRequest, ProposeRequest, FlushNotice>;
+using Request = std::variant<HelloRequest, FenceRequest, AdoptRequest, RoundRequest, QueryRequest, ReadRequest,
+                             CloseRequest, SubscribeRequest, TransferRequest, ConfirmRequest>;
 
 // Sent once the replica serves, and whenever it learns of a new incarnation.
 struct ViewReply {
@@ -134,17 +114,11 @@ struct StateReply {
   RebuildNumbers rebuilds;
 };
 
-struct FlushedProposal {
-  Grant grant;
-  std::uint64_t digest;  // Of the log with the proposed record.
-};
-
 // The replica has flushed the writer's log up to `length`.
 struct FlushedLength {
   SessionId session_id;
   std::uint64_t epoch_number;
   std::uint64_t length;
-  std::optional<FlushedProposal> proposal;  // For the record after those.
 };
 
 // Everything of one client that a write has made durable.
@@ -206,13 +180,7 @@ struct TransferReply {
   bool is_forwarded = false;  // It answers no request, and may be dropped.
 };
 
-// To a writer: a secondary instance has attached to the replica, or has left it.
-struct SecondaryReply {
-  SessionId session_id;
-  bool is_attached;
-};
-
 using Reply = std::variant<ViewReply, StateReply, FlushReply, ResendReply, RecordsReply, AvailabilityReply, GossipReply,
-                           TransferReply, SecondaryReply>;
+                           TransferReply>;
 
 }  // namespace lomond::journal

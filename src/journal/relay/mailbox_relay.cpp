@@ -137,8 +137,6 @@ void MailboxRelay::read_request(Client& client, Timestamp now) {
     append_bytes(client.record_parts, payload);
     return queue_reply(client);
   }
-  client.is_seal_pending = !client.writer->is_committed();
-  if (client.is_seal_pending) return;
   client.writer->append_seal();
   client.group->client.send_round_part(RoundPart::kWhole);
 }
@@ -175,11 +173,9 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
 }
 
 void MailboxRelay::handle_commit(Client& client, const RecordBatch& records) {
-  ChainWriter& writer = *client.writer;
+  const ChainWriter& writer = *client.writer;
   environment_.publish_commit(client.index, records, writer);
-  const bool is_writing = writer.get_phase() == StreamWriter::Phase::kWriting;
-  if (is_writing && writer.is_committed() && std::exchange(client.is_seal_pending, false)) writer.append_seal();
-  const bool is_finished = !is_writing || (writer.is_saved() && !client.is_seal_pending);
+  const bool is_finished = writer.is_committed() || writer.get_phase() != StreamWriter::Phase::kWriting;
   if (client.state != State::kCommitting || !is_finished) return;
   queue_reply(client);
   // Its turn must end before the next round, and can overlap the other commits of this one.

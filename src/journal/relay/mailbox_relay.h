@@ -58,7 +58,6 @@ class MailboxRelay {
     RelayMailbox& mailbox;
     Group* group = nullptr;  // That of its writer, as of the last reply.
     State state = State::kCommitting;
-    bool is_seal_pending = false;  // Its last record is saved, but not committed yet.
     Bytes record_parts;
     std::optional<ChainWriter> writer;  // An invalid request ends it.
   };

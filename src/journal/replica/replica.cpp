@@ -178,13 +178,8 @@ void Replica::handle_message(ConnectionId connection_id, const RoundRequest& req
     Stream* stream = find_written_stream(client, append.session_id);
     if (stream == nullptr) continue;
     append_batch(*stream, append);
-    if (stream->writer->is_proposal_confirmed(stream->state)) {
-      // The disk has the record's bytes, so it can share the write of the next proposal.
-      open_round_end_tick_ = std::max(open_round_end_tick_, tick_ + 1);
-    } else if (request.part == RoundPart::kWhole && !stream->state.is_bulk) {
-      requested_write_ = LogWrite::kBySize;  // It must not wait for the open round of another client.
-    }
-    advance_secondary(*stream);
+    // It must not wait for the open round of another client.
+    if (request.part == RoundPart::kWhole && !stream->state.is_bulk) requested_write_ = LogWrite::kBySize;
   }
   if (request.part == RoundPart::kPartial && tick_ >= open_round_end_tick_) open_round_end_tick_ = tick_ + 2;
   if (request.part != RoundPart::kLast) return;
@@ -210,7 +205,6 @@ void Replica::append_batch(Stream& stream, const Append& append) {
   // A peer may have supplied the start of the batch.
   Storage::write_batch(stream.stored, slice_batch(batch, position.length, batch.end_index));
   state.seal = append.seal;
-  state.proposal = {};
   // A quorum of a rebuilt group may lack the writer's earlier commits, and let a successor replace them.
   if (stream.writer->rebuild_number >= get_rebuild_number() || is_bug_planted("accept_commits_from_before_rebuild"))
     state.commit_length = std::max(state.commit_length, std::min(append.commit_length, batch.end_index));
@@ -296,7 +290,6 @@ void Replica::handle_message(ConnectionId connection_id, const CloseRequest& req
 
 void Replica::close_session(Stream& stream, SessionKey key) {
   if (stream.writer && stream.writer->key == key) stream.writer.reset();
-  if (stream.secondary && stream.secondary->key == key) detach_secondary(stream);
   std::erase_if(stream.waiting_reads, [&](const WaitingRead& read) { return read.key == key; });
 }
 
@@ -325,13 +318,9 @@ void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBa
                stream.stored.log.name, common_length, state.commit_length);
   if (common_length < state.get_length()) ++get_counter("journal_tail_truncations");
   Storage::write_batch(stream.stored, batch);
-  const bool is_whole = batch.end_index == source.record_count;
-  state.seal = is_whole ? source.seal : kNoSeal;
-  state.proposal = is_whole ? source.proposal : Proposal();
+  state.seal = batch.end_index == source.record_count ? source.seal : kNoSeal;
   state.history = source.history;
-  // An epoch may have adopted a proposal, so a copy needs that or the epoch's first record.
-  while (!state.history.empty() && state.history.back().length >= state.get_length() + (is_whole ? 1 : 0))
-    state.history.pop_back();
+  while (!state.history.empty() && state.history.back().length > state.get_length()) state.history.pop_back();
   merge_commit_length(state, source);
   stream.needs_full_report = true;
   save_stream(stream);
@@ -366,12 +355,9 @@ void Replica::acknowledge_flush(Stream& stream) {
       std::vector<FlushedLength>& lengths = std::get<FlushReply>(writer->client->flushes).lengths;
       if (lengths.empty()) flushed_client_ids_.push_back(writer->key.first);
       lengths.push_back({writer->key.second, writer->epoch.number, stream.vote.length});
-      if (stream.vote == writer->proposal_position)
-        lengths.back().proposal = {stream.vote.grant, writer->proposal_digest};
     }
   }
   if (stream.max_peer_length > stream.state.commit_length) update_commit_length(stream);
-  if (stream.secondary) answer_secondary(stream);
   mark_changed(stream, false);
 }
 

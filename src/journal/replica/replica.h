@@ -1,6 +1,5 @@
-// The state machine of one replica. replica.cpp serves writers and readers, and replica_secondary.cpp secondary
-// instances. replica_peers.cpp implements gossip, transfers and recovery, and replica_rebuild.cpp the markers.
-// docs/internals/journal.md describes the protocol.
+// The state machine of one replica. replica.cpp serves writers and readers, replica_peers.cpp implements gossip,
+// transfers and recovery, and replica_rebuild.cpp the markers. docs/internals/journal.md describes the protocol.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -90,25 +89,6 @@ class Replica {
     bool is_fence_sent = false;
     std::optional<std::uint64_t> first_dropped_index;
     std::uint64_t rebuild_number = 0;  // A quorum has had all its commits since this rebuild.
-    bool knows_secondary = false;
-    Grant grant = 0;
-    std::uint64_t peer_flushed_length = 0;  // On a replica that forms a quorum with this one,
-    Incarnations peer_view{};               // for as long as this is the view.
-    LogPosition proposal_position;          // Of the last proposal that was stored under a grant of this session.
-    std::uint64_t proposal_digest = 0;
-
-    // Whether the log ends with a record that equals that proposal.
-    bool is_proposal_confirmed(const StreamState& state) const {
-      return proposal_position.grant != 0 && state.record_count == proposal_position.length + 1 &&
-             state.digest == proposal_digest;
-    }
-  };
-
-  struct SecondarySession {
-    SessionKey key;
-    std::optional<std::uint64_t> awaited_index;
-    std::uint64_t digest = 0;
-    std::optional<Bytes> record;  // Until it is stored.
   };
 
   struct WaitingRead {
@@ -135,7 +115,6 @@ class Replica {
     LogPosition vote;
     LogPosition salvaged_position;  // Recovery has restored the log up to here from the salvage file.
     std::optional<WriterSession> writer;
-    std::optional<SecondarySession> secondary;
     std::vector<WaitingRead> waiting_reads;
     std::uint64_t transfer_due_tick = 0;  // Until then, the missing records may be on their way from the writer.
     std::uint64_t max_peer_length = 0;    // No vote or commit_length of a peer exceeds it.
@@ -169,7 +148,7 @@ class Replica {
   void append_batch(Stream& stream, const Append& append);
   void flush_changes();
   void send_flush_replies();
-  void close_session(Stream& stream, SessionKey key);
+  static void close_session(Stream& stream, SessionKey key);
   void send_state(const Stream& stream, SessionKey key, Epoch requested_epoch, bool is_preempted = false);
   void raise_fence(Stream& stream, Epoch epoch, bool is_bulk);
   void copy_log(Stream& stream, const StreamState& source, const RecordBatch& batch);
@@ -182,14 +161,6 @@ class Replica {
   void answer_waiting_reads(Stream& stream);
   bool answer_read(const Stream& stream, const WaitingRead& read);
   static bool is_lost(const Stream& stream);
-
-  void handle_message(ConnectionId connection_id, const ProposeRequest& request);
-  void handle_message(ConnectionId connection_id, const FlushNotice& notice);
-  void advance_secondary(Stream& stream);
-  void answer_secondary(Stream& stream);
-  void store_proposal(Stream& stream);
-  void detach_secondary(Stream& stream);
-  std::uint64_t count_saved_records(const Stream& stream) const;
 
   void handle_message(ConnectionId connection_id, const SubscribeRequest& request);
   void handle_message(ConnectionId connection_id, const TransferRequest& request);

@@ -3,7 +3,6 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "base/planted_bug.h"
 #include "journal/replica/replica.h"
 #include "journal/writer_epoch.h"
 
@@ -124,7 +123,7 @@ void Replica::send_gossip(const std::vector<std::size_t>& stream_indices) {
     stream.is_unreported = false;
     if (stream.vote.length >= stream.requested_length) stream.requested_length = 0;
     if (std::exchange(stream.needs_full_report, false) || !state.is_created() || state.is_sealed() ||
-        state.has_proposal() || stream.vote.epoch != state.fence_epoch) {
+        stream.vote.epoch != state.fence_epoch) {
       gossip.reports.push_back(make_report(stream));
     } else {
       gossip.progress_reports.push_back({index, state.record_count, state.commit_length, stream.vote.length});
@@ -151,11 +150,10 @@ void Replica::handle_gossip(int peer_index, const GossipReply& gossip) {
     Stream& stream = get_stream(report.stream);
     PeerStream& peer = stream.peers[peer_index];
     peer.state = report.state;
-    if (is_bug_planted("recover_without_proposal")) peer.state.proposal = {};
     peer.vote = report.vote;
     peer.has_restorable_update = report.has_restorable_update;
     if (gossip.is_complete) {
-      peer.recovery_position = peer.state.get_position();
+      peer.recovery_position = report.state.get_position();
       peer.recovery_fence = report.state.fence_epoch;
     }
     if (storage_.is_repaired()) raise_fence(stream, report.state.fence_epoch, report.state.is_bulk);
@@ -173,7 +171,6 @@ void Replica::handle_gossip(int peer_index, const GossipReply& gossip) {
     }
     PeerStream& peer = position->second->peers[peer_index];
     peer.state.record_count = report.record_count;
-    peer.state.proposal = {};
     peer.state.commit_length = report.commit_length;
     peer.vote = {peer.state.fence_epoch, report.vote_length};
     peer.has_restorable_update = false;  // Only a replica that has recovered votes.
@@ -220,7 +217,6 @@ void Replica::update_commit_length(Stream& stream) {
   if (commit_length == previous_length) return;
   stream.stored.log.check_invariants();
   mark_changed(stream, false);
-  if (stream.secondary) answer_secondary(stream);
   std::erase_if(stream.waiting_reads,
                 [&](const WaitingRead& read) { return !read.is_batched && answer_read(stream, read); });
 }
@@ -281,8 +277,7 @@ void Replica::request_transfer(Stream& stream) {
 
 void Replica::handle_message(ConnectionId connection_id, const TransferRequest& request) {
   const Stream& stream = get_stream(request.stream);
-  StreamState state = stream.state;
-  if (is_bug_planted("recover_without_proposal")) state.proposal = {};
+  const StreamState& state = stream.state;
   const std::uint64_t first_index = std::min(get_common_length(state, request.log), state.record_count);
   storage_.read_records(stream.stored, first_index, state.record_count,
                         kTransferSizeInBlocks * storage_.get_block_size(),
@@ -326,8 +321,7 @@ std::optional<std::uint64_t> Replica::find_copy_start(const Stream& stream, cons
                                                       const RecordBatch& batch) {
   if (!can_copy_log(stream, source)) return std::nullopt;
   const std::uint64_t index = std::min(get_common_length(stream.state, source), source.record_count);
-  const bool has_effect = index < batch.end_index || index == source.record_count;
-  return has_effect && batch.first_index <= index && index <= batch.end_index ? std::optional(index) : std::nullopt;
+  return batch.first_index <= index && index <= batch.end_index ? std::optional(index) : std::nullopt;
 }
 
 // A salvaged update is a part of a log that this replica once had, so it is as safe to copy as a delayed transfer.

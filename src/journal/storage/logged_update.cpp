@@ -15,8 +15,8 @@ constexpr std::uint8_t kShortUpdateMarker = 0;
 void append_logged_update(Bytes& output, const StreamLog& log, std::uint64_t first_index) {
   const StreamState& state = log.state;
   const RecordBatch batch = log.read_tail(first_index, state.record_count);
-  const bool is_short = !state.is_bulk && !state.is_sealed() && !state.has_proposal() && !state.history.empty() &&
-                        state.history.back().epoch == state.fence_epoch;
+  const bool is_short =
+      !state.is_bulk && !state.is_sealed() && !state.history.empty() && state.history.back().epoch == state.fence_epoch;
   if (!is_short)
     return Encoder(output).write(log.name, log.sequence, first_index, batch.first_digest, state, batch.records);
   Encoder(output).write(kShortUpdateMarker, log.name, log.sequence, first_index, batch.first_digest, state.history,

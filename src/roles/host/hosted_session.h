@@ -52,9 +52,7 @@ class HostedSession {
 
   SessionMode get_mode() const { return mode_; }
   void set_mode(SessionMode mode);
-  bool is_follower() const {
-    return mode_ == SessionMode::kFollow || mode_ == SessionMode::kVerify || mode_ == SessionMode::kSecondary;
-  }
+  bool is_follower() const { return mode_ == SessionMode::kFollow || mode_ == SessionMode::kVerify; }
   // Returns what the running worker has reported.
   HandoverStatus read_handover() const;
 

@@ -220,11 +220,6 @@ void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
           [&](NodeStatus& status) { status.sealed_sessions.push_back(worker.get_launch().assignment); });
     } else if (worker.is_follower()) {
       worker.follower_exit = process_exit;
-      if (worker.get_mode() == SessionMode::kSecondary) {
-        log_info("the secondary instance of {} has ended: {}", worker.get_stream(), process_exit.reason);
-        ++get_counter("secondary_instances_ended");
-        return report_handovers();
-      }
       const std::string warning = fmt::format("{} stays on its machine, because {} did not reproduce it: {}",
                                               worker.get_stream(), context_.get_node().name, process_exit.reason);
       context_.update_status([&](NodeStatus& status) { status.warnings.push_back(warning); });

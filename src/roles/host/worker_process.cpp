@@ -23,7 +23,6 @@
 #include "feed/glimpse/glimpse_client.h"
 #include "feed/storage/journal_slice_source.h"
 #include "io/scheduling.h"
-#include "journal/client/secondary_sink.h"
 #include "journal/relay/relayed_store.h"
 #include "roles/host/machine_relays.h"
 #include "roles/host/page_handover.h"
@@ -35,7 +34,6 @@
 #include "runtime/strategy/clock_shift.h"
 #include "runtime/strategy/error_recording.h"
 #include "runtime/strategy/heap_fill.h"
-#include "runtime/stream/secondary_store.h"
 #include "strategy_package/strategy_loader.h"
 
 namespace lomond {
@@ -68,8 +66,7 @@ class Worker {
         .stream = stream_,
         .create_strategy =
             [&] {
-              return load_strategy(config.strategy, launch_.builds_directory,
-                                   is_secondary() ? kSecondaryWorkName : get_name(path_), launch_.rejection);
+              return load_strategy(config.strategy, launch_.builds_directory, get_name(path_), launch_.rejection);
             },
         .wait_for_commits = launch_.has_dependent_steps(),
         // A replay always starts at on_start, so that it checks the checkpoints of the other paths.
@@ -84,9 +81,7 @@ class Worker {
     prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());
     set_thread_class(setup.wait_for_commits ? ThreadClass::kStep : ThreadClass::kBulk);
     if (!launch_.has_dependent_steps()) vary_system_clock();
-    if (is_secondary()) {
-      run_secondary_instance(setup);
-    } else if (path_ == SessionPath::kLive) {
+    if (path_ == SessionPath::kLive) {
       run_live_session(setup);
     } else if (path_ == SessionPath::kReplay) {
       ReplayDriver driver(store_, get_original_stream(), ReadMode::kFollowInBatches);
@@ -105,26 +100,7 @@ class Worker {
 
   WorkerPage& get_page() const { return *page_; }
 
-  bool is_secondary() const { return get_page().session_mode == static_cast<std::uint64_t>(SessionMode::kSecondary); }
-
  private:
-  void run_secondary_instance(SessionSetup setup) {
-    // The writer counts the session's time and steps.
-    stop_activity_timer();
-    static CounterTable private_counters;
-    use_counter_table(private_counters);
-    setup.staged_record = nullptr;
-    setup.handover = nullptr;
-    SecondaryStore store(*journal_, stream_, [this](std::uint64_t first_index) {
-      return open_secondary_sink(directory_.get_journal_address(), stream_, first_index);
-    });
-    EchoedVenue echoed_venue(launch_.config, slices_);
-    LocalVenue local_venue(launch_.config, slices_);
-    OrderLoop loop(launch_.config, path_ == SessionPath::kLive ? static_cast<VenueLink&>(echoed_venue) : local_venue);
-    if (path_ == SessionPath::kLive) loop.set_local_venue(echoed_venue);
-    run_session(setup, store, slices_, loop, get_page().monitor);
-  }
-
   // A generator that is seeded from the time must get another seed than in the original session.
   void vary_system_clock() {
     CallMonitor& monitor = get_page().monitor;
@@ -151,7 +127,7 @@ class Worker {
 
   RingSource::Options make_ring_options() {
     RingSource::Options options{launch_.config.strategy.symbols, launch_.has_ticks()};
-    if (path_ == SessionPath::kLive && !is_secondary())
+    if (path_ == SessionPath::kLive)
       options.fetch_live_snapshots = std::bind_front(&Worker::fetch_live_snapshots, this);
     return options;
   }

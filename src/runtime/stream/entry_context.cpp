@@ -173,10 +173,6 @@ void EntryContext::write_reset(Bytes& record) {
   record.push_back(kResetIndex);
 }
 
-bool EntryContext::has_takeover_marker(ByteSpan record) {
-  return record.size() >= 2 && record[0] == kResetIndex && record[1] == kResetIndex;
-}
-
 bool EntryContext::write_entry(const SessionEntry& entry, Bytes& record) {
   const auto write_values = [&](CompactIndex index, const auto&... values) {
     Encoder(record).write(index, values...);
@@ -247,7 +243,7 @@ void EntryContext::write_report(const ReportInput& input, Bytes& record) {
 
 bool EntryContext::read_entry(Decoder& record, SessionEntry& entry) {
   const auto peek_index = [&]() -> std::uint8_t { return record.is_at_end() ? 0 : record.get_remainder()[0]; };
-  while (peek_index() == kResetIndex) {
+  if (peek_index() == kResetIndex) {
     record.read_bytes(1);
     state_ = {.is_valid = true};
   }

@@ -12,8 +12,6 @@ class EntryContext {
  public:
   // Appends the entry from which a reader can start.
   void write_reset(Bytes& record);
-  // A writer that continues another's stream starts with two resets.
-  static bool has_takeover_marker(ByteSpan record);
   // Returns false if `entry` has no compact form. Frontier, FrontierDigest and DeliveredReports leave the context as
   // it is, so a writer may take them back.
   bool write_entry(const SessionEntry& entry, Bytes& record);

@@ -20,13 +20,6 @@ struct StreamOracle {
   std::map<std::uint64_t, Bytes> records;
   std::uint64_t record_count = 0;
   bool is_sealed = false;
-  bool has_secondaries = false;
-  double deviation_probability = 0.1;  // With secondaries: that an instance computes another record than usual.
-  std::uint64_t batch_end_index = 0;   // Of the records that two replicas have as such.
-
-  Bytes draw_record(std::uint64_t index, Random& random) const {
-    return encode_value(has_secondaries && !random.draw_boolean(deviation_probability) ? index : random.draw_bits());
-  }
 
   void observe_length(std::uint64_t committed_count, bool has_seal) {
     if ((is_sealed && committed_count > record_count) || (has_seal && committed_count < record_count)) {
@@ -45,7 +38,6 @@ struct StreamOracle {
   }
 
   void observe_batch(const RecordBatch& batch) {
-    batch_end_index = std::max(batch_end_index, batch.end_index);
     Decoder decoder(batch.records);
     for (std::uint64_t index = batch.first_index; index < batch.end_index; ++index) {
       observe_record(index, decoder.read<ByteSpan>());
@@ -53,11 +45,6 @@ struct StreamOracle {
   }
 
   std::uint64_t get_length() const { return record_count + (is_sealed ? 1 : 0); }
-
-  // A reader need not find a last record that only a proposal has saved.
-  std::uint64_t get_readable_length() const {
-    return get_length() - (has_secondaries && !is_sealed && batch_end_index < record_count ? 1 : 0);
-  }
 
   void require_length(std::string_view observer, std::uint64_t length, std::uint64_t expected) const {
     if (length < expected) {
@@ -132,7 +119,7 @@ class CheckedReader {
         cursor_{oracle.name},
         mode_(mode),
         oracle_(oracle),
-        initial_length_(oracle.get_readable_length()),
+        initial_length_(oracle.get_length()),
         next_index_(first_index) {
     open_extent();
   }

@@ -14,7 +14,6 @@ class CheckedRelay final : RelayEnvironment {
     Duration max_turn_duration = kMillisecond;
     double progress = 0;
     double step_size = 0;
-    bool ends_with_seal = false;
   };
 
   CheckedRelay(Simulator& simulator, SimulatedRouter& router) : simulator_(simulator), router_(router) {
@@ -80,16 +79,11 @@ class CheckedRelay final : RelayEnvironment {
     if (status.phase != StreamWriter::Phase::kWriting) return remove_session(session.index);
     session.oracle.require_length("a session", status.record_count + (status.is_sealed ? 1 : 0), session.min_length);
     if (session.record) session.oracle.observe_record(status.record_count - 1, *session.record);
-    if (status.is_sealed) session.oracle.observe_length(status.record_count, true);
-    const bool is_last_turn = session.workload.step_count-- == 0;
-    if (status.is_sealed || (is_last_turn && !session.workload.ends_with_seal)) return remove_session(session.index);
+    if (status.is_sealed || session.workload.step_count-- == 0) return remove_session(session.index);
     session.min_length = status.record_count + 1;
-    session.record.reset();
-    const ByteSpan record =
-        is_last_turn ? ByteSpan()
-                     : session.record.emplace(session.oracle.draw_record(status.record_count, simulator_.random));
+    const ByteSpan record = session.record.emplace(encode_value(simulator_.random.draw_bits()));
     const double progress = session.workload.progress += session.workload.step_size;
-    session.mailbox.post_request(is_last_turn ? RelayRequest::kSeal : RelayRequest::kRecordEnd, record, progress);
+    session.mailbox.post_request(RelayRequest::kRecordEnd, record, progress);
     if (doorbell_.announce_request(session.index, progress)) schedule_pass(0);
   }
 

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "cluster/placement/topology.h"
 #include "lomond/types.h"
 
 namespace lomond {
@@ -25,9 +24,7 @@ std::vector<OutputFile> list_output_files(const Path& run_directory) {
   for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
     const Path path = entry.path().lexically_relative(directory);
     struct stat status{};
-    if (lstat(entry.path().c_str(), &status) != 0 || !S_ISREG(status.st_mode) || !is_output_path(path) ||
-        *path.begin() == kSecondaryWorkName)
-      continue;
+    if (lstat(entry.path().c_str(), &status) != 0 || !S_ISREG(status.st_mode) || !is_output_path(path)) continue;
     files.push_back({path, status.st_ino, status.st_mtim.tv_sec * kSecond + status.st_mtim.tv_nsec, status.st_mode});
   }
   return files;

@@ -35,7 +35,7 @@ ControlSettings draw_control_settings(Random& random) {
        {&settings.min_slow_duration, &settings.shedding_interval, &settings.relay_batch_delay, &settings.relay_timeout,
         &settings.relay_return_interval, &settings.health_report_delay, &settings.dependency_check_interval,
         &settings.progress_interval_per_machine, &settings.launcher_poll_interval, &settings.cluster_file_poll_interval,
-        &settings.cluster_file_settle_time, &settings.secondary_delay})
+        &settings.cluster_file_settle_time})
     *duration = draw_duration(random, *duration);
   settings.min_status_interval = draw_duration(random, kSecond);
   settings.memory_reserve_share = 0.3 * random.draw_fraction();
