@@ -93,6 +93,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [Deleting a run failed in a shared data directory](run-store/deletion-in-a-shared-directory-failed.md)
 - [A resume that failed erased the verdicts of a stopped run](run-store/failed-resume-erased-verdicts.md)
 - [A first `collect --delete-replicas` flushed only the journal](run-store/first-collect-flushed-only-the-journal.md)
+- [A machine that answered late got no replica](run-store/late-machine-got-no-replica.md)
 - [A strategy's own log directory was required on every machine](run-store/log-directory-was-required.md)
 - [New rules broke the replays of older runs](run-store/new-rules-broke-old-replays.md)
 - [A run whose directory was renamed used its successor's directory](run-store/renamed-run-used-its-successors-directory.md)

@@ -5,6 +5,9 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <functional>
+#include <mutex>
+#include <set>
 
 #include "base/hash.h"
 #include "base/log.h"
@@ -21,6 +24,8 @@ constexpr std::size_t kMaxPartSize = 16 << 20;
 constexpr std::size_t kHandoverThreadCount = 4;
 // When a whole cluster is shut down, every machine refuses.
 constexpr std::size_t kMaxTargetCount = 8;
+// A replacement machine may be starting while the one that it replaces leaves.
+constexpr Duration kFirstAnswerTimeout = 2 * kQueryTimeout;
 constexpr std::string_view kTaskLockFile = "adoption.lock";
 
 struct FilePart {
@@ -44,6 +49,8 @@ struct StoredReplicaDirectory {
   NodeIndex replica = 0;
   ReplicaOrigin origin;
   std::filesystem::file_time_type write_time;
+  bool is_handed_over = false;
+  std::string failure = "no other journal machine answers";  // The last.
 };
 
 std::vector<StoredReplicaDirectory> list_stopped_replicas(const Path& data_directory, const std::string& machine_name) {
@@ -67,9 +74,10 @@ std::vector<StoredReplicaDirectory> list_stopped_replicas(const Path& data_direc
   return replicas;
 }
 
-std::vector<MachineSpec> list_answering_machines(ClusterFile cluster, const std::string& machine_name) {
+std::vector<MachineSpec> list_answering_machines(ClusterFile cluster, const std::set<std::string>& excluded_names,
+                                                 const std::stop_token& stop_token) {
   std::erase_if(cluster.machines, [&](const MachineSpec& machine) {
-    return machine.name == machine_name || !machine.has_role(Role::kJournal);
+    return excluded_names.contains(machine.name) || !machine.has_role(Role::kJournal);
   });
   std::vector<MachineSpec> machines;
   query_machines(
@@ -77,7 +85,9 @@ std::vector<MachineSpec> list_answering_machines(ClusterFile cluster, const std:
       [&](MachineIndex machine, const AgentReply& reply) {
         if (std::holds_alternative<Heartbeat>(reply)) machines.push_back(cluster.machines[machine]);
       },
-      [&](Duration elapsed) { return elapsed >= (machines.empty() ? kQueryTimeout / 2 : kQueryTimeout / 4); });
+      [&](Duration elapsed) {
+        return stop_token.stop_requested() || elapsed >= (machines.empty() ? kFirstAnswerTimeout : kQueryTimeout / 4);
+      });
   return machines;
 }
 
@@ -118,8 +128,10 @@ void copy_replica(const StoredReplicaDirectory& source, const MachineSpec& targe
 }
 
 // The replica's peers are in other zones. A second handover chooses the same machine, which has the copy already.
-void hand_over_replica(const StoredReplicaDirectory& source, std::vector<MachineSpec> targets, const std::string& zone,
-                       const SecretKey& secret, const std::stop_token& stop_token) {
+// Returns the names of the targets that stopped answering.
+std::vector<std::string> hand_over_replica(StoredReplicaDirectory& source, std::vector<MachineSpec> targets,
+                                           const std::string& zone, const SecretKey& secret,
+                                           const std::stop_token& stop_token) {
   std::ranges::sort(targets, {}, [&](const MachineSpec& target) {
     return std::pair(target.zone != zone, hash_bytes(to_bytes(target.name), source.run_id + source.replica));
   });
@@ -128,16 +140,21 @@ void hand_over_replica(const StoredReplicaDirectory& source, std::vector<Machine
       std::ranges::find_if(targets, [&](const MachineSpec& target) { return target.zone != zone; });
   if (other_zones != targets.end() && std::cmp_greater(other_zones - targets.begin(), kMaxTargetCount / 2))
     targets.erase(targets.begin() + kMaxTargetCount / 2, other_zones);
-  std::string failure = "no other journal machine answers";
+  std::vector<std::string> silent_names;
   for (const MachineSpec& target : std::span(targets).first(std::min(targets.size(), kMaxTargetCount))) {
     try {
       copy_replica(source, target, secret, stop_token);
-      return log_info("{} has journal-{} of run {:016x}", target.name, source.replica, source.run_id);
+      log_info("{} has journal-{} of run {:016x}", target.name, source.replica, source.run_id);
+      source.is_handed_over = true;
+      break;
+    } catch (const MachineLossError& error) {
+      source.failure = error.what();
+      silent_names.push_back(target.name);
     } catch (const Error& error) {
-      failure = error.what();
+      source.failure = error.what();
     }
   }
-  log_error("no machine has taken journal-{} of run {:016x}: {}", source.replica, source.run_id, failure);
+  return silent_names;
 }
 
 void write_part(const Path& directory, const FilePart& part) {
@@ -194,16 +211,28 @@ void hand_over_stored_replicas(const Path& cluster_file, const std::string& mach
   // The lock lasts until the process ends. Machines that share a data directory take it together.
   static const FileDescriptor kLeavingLock = open_file(data_directory, O_RDONLY);
   check_system_call(flock(kLeavingLock.get(), LOCK_SH), "cannot lock " + data_directory.string());
-  const std::vector<StoredReplicaDirectory> replicas = list_stopped_replicas(data_directory, machine_name);
-  if (replicas.empty()) return;
-  // Machines may have been added since the start.
-  const ClusterFile cluster = load_cluster_file(cluster_file);
-  const auto machine = std::ranges::find(cluster.machines, machine_name, &MachineSpec::name);
-  const std::string zone = machine == cluster.machines.end() ? "" : machine->zone;
-  const std::vector<MachineSpec> targets = list_answering_machines(cluster, machine_name);
-  run_in_parallel(replicas.size(), kHandoverThreadCount, [&](std::size_t index) {
-    hand_over_replica(replicas[index], targets, zone, cluster.secret, stop_token);
-  });
+  std::vector<StoredReplicaDirectory> replicas = list_stopped_replicas(data_directory, machine_name);
+  // Each round offers the remaining replicas to the machines that were too late or too slow for the earlier ones.
+  std::set<std::string> excluded_names{machine_name};
+  std::mutex names_mutex;
+  while (!replicas.empty() && !stop_token.stop_requested()) {
+    // Machines may have been added since the start.
+    const ClusterFile cluster = load_cluster_file(cluster_file);
+    const auto machine = std::ranges::find(cluster.machines, machine_name, &MachineSpec::name);
+    const std::string zone = machine == cluster.machines.end() ? "" : machine->zone;
+    const std::vector<MachineSpec> targets = list_answering_machines(cluster, excluded_names, stop_token);
+    if (targets.empty()) break;
+    for (const MachineSpec& target : targets) excluded_names.insert(target.name);
+    run_in_parallel(replicas.size(), kHandoverThreadCount, [&](std::size_t index) {
+      const std::vector<std::string> silent_names =
+          hand_over_replica(replicas[index], targets, zone, cluster.secret, stop_token);
+      const std::scoped_lock lock(names_mutex);
+      for (const std::string& name : silent_names) excluded_names.erase(name);
+    });
+    std::erase_if(replicas, std::mem_fn(&StoredReplicaDirectory::is_handed_over));
+  }
+  for (const StoredReplicaDirectory& source : replicas)
+    log_error("no machine has taken journal-{} of run {:016x}: {}", source.replica, source.run_id, source.failure);
 } catch (const std::exception& error) {
   log_error("cannot hand over the replicas of ended runs: {}", error.what());
 }

@@ -1,7 +1,10 @@
 """Machines that get SIGTERM hand over the replicas of finished runs."""
 
+import signal
+import time
+
 import pytest
-from harness import digest_exports, finish_program, generate_tape, run_program
+from harness import digest_exports, finish_program, generate_tape, run_program, wait_until
 from machine_network import start_on_machines
 
 SPEC = '[cluster]\nfailure_timeout = "2s"\njournal_groups = 1\n[[strategy]]\ntype = "market_maker"\n'
@@ -59,6 +62,18 @@ def test_run_stays_readable_after_its_machines_are_replaced_twice(network, finis
     run_program("collect", finished_run, "--delete-replicas", expected_status=None)
     assert digest_exports(finished_run) == expected_digests
     assert list_replicas(network, [8, 9, 10]) == [[], [], []]
+
+
+def test_machine_that_answers_after_the_others_have_refused_takes_the_replica(network, finished_run):
+    [expected_replicas] = list_replicas(network, [2])
+    add_machines(network, [5])
+    wait_until(lambda: (network.directory / "data5").exists())
+    network.agents[5].send_signal(signal.SIGSTOP)
+    network.agents[2].terminate()
+    time.sleep(1.5)  # The first query ends 0.5 s after its start, and machine3 and machine4 have the peers.
+    network.agents[5].send_signal(signal.SIGCONT)
+    assert network.agents[2].wait(30) == 0
+    assert list_replicas(network, [5]) == [expected_replicas]
 
 
 def test_machine_without_a_target_exits_and_keeps_its_replica(network, finished_run):
