@@ -50,6 +50,23 @@ new one has subscribed. Its machine drops those addresses before the new replica
 Beside a survivor, a wrong suspicion now costs what the exclusion of the two machines costs anyway, plus some replays. So in virtual time there is no wait. Without a survivor, sessions start from their first event, and on the wall clock
 the sessions of lost writers halt for good. Both still wait two `failure_timeout`s.
 
+## Verdicts after a rebuild
+
+A seal did not tell whether it preceded a rebuild, so the launcher started no verdict until all sessions had ended.
+
+| Option | Consequence |
+|---|---|
+| The launcher works out the affected sessions from the visited groups | A rebuild moves replicas to other machines, whose sessions then count as visitors, although their hosts never restart |
+| Trust only the seals of current hosts that owe no restart | It ignores the seals of ended hosts, and of unaffected sessions that share a host with an affected one |
+| Keep the verdicts of unaffected strategies | Each of them reads the feed, which may be in the group |
+| **The controller records the version of the rebuild for each session that it treats as affected, and each seal carries its host's assignment** | Built. It is the evidence on which the end of the run already relies |
+
+Every rebuild now discards the results, not only the first. Verdicts pause while two replicas of a group are unrecovered, or the feed's seals are unproven. A strategy whose last session ended on a machine that has left is evaluated
+on another host's machine; before, its task waited for `failure_timeout`, and was repeated after the run.
+
+The simulation of the control plane now checks that no stream of an announced strategy changes without a revocation, and catches the planted bug `trust_seals_from_before_rebuild`. In `test_recomputed_verdicts.py`, the
+recomputed strategy gets its final verdicts while the other is still held. The gain on separate machines is not measured.
+
 ## On separate machines
 
 **The questions:** what do the loss of one machine, a tenth, a zone and a third cost now, how long do sessions elsewhere stall, how long until three copies exist, and does a run survive the replacement of every worker?
@@ -64,7 +81,7 @@ One run each. Every verdict was correct, and each hash of all exports was `29311
 | One zone: 25 | 57.8 | 59.1 | 5.1 | 0 | 0 | 0.8, 1.4, 4.3 | 7.7 |
 | A random 33 | 64.1 | 78.1 | 21.2 | 10, of which some had no survivor | 96 | 2.1, 2.3, 30.5 | 10.2 |
 
-The [earlier runs](lost-replicas.md#on-100-one-core-machines) needed 22 and 28 s for three copies. A tenth now delays the last seal by 1.6 s, but the last verdict by 10 s: after any rebuild, all verdicts wait for the last session. **That is the next thing to fix.**
+The [earlier runs](lost-replicas.md#on-100-one-core-machines) needed 22 and 28 s for three copies. A tenth now delays the last seal by 1.6 s, but the last verdict by 10 s: after any rebuild, all verdicts waited for the last session. [That has changed since](#verdicts-after-a-rebuild).
 The run without a fault excluded three machines as slow, and its stalls already exceed 1 s. So these machines cannot show whether one lost or slow machine costs the others less than that.
 
 **The replacement failed to finish in the time that it had.** With the same night on 30 workers, one was added and one got SIGTERM every 2.5 s. Every departure took the full 20 s, so eight overlapped, and their sessions moved by force.
@@ -87,6 +104,8 @@ Six runs that lost 3 of 7 workers all finished, one through a new launch. At `--
 ## Not built
 
 - A follower that checks the survivor against what it has read. It would spare the replays of living writers their restart.
-- Verdicts still wait for the last session after any rebuild.
-- In a rebuilt group, the sessions of a later batch report `recomputed_from_event = 0`, because nothing proves that their streams were empty.
+- A session whose host outlives a rebuild gets its verdict only after all sessions of that host have ended, and the host has restarted. A seal that carried the writer's confirmation would remove that wait.
+- A launcher that misses a whole rebuild, and then starts a new launch because the voters are lost, does not discard its earlier verdicts.
 - A wall-clock run or a served venue does not rebuild a group when it resumes, or when one machine is lost and a peer only restarts.
+
+An earlier note here said that the sessions of a later batch report `recomputed_from_event = 0` in a rebuilt group. That cannot happen: only local runs have batches, they rebuild no group, and a run cannot resume as the other kind.

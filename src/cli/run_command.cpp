@@ -127,9 +127,8 @@ class ParityJob {
       evaluator_.start_strategy(
           index, std::bind_front(&RemoteEvaluator::evaluate_on_machine, &remote_evaluator_, machine_name, index));
     }};
-    observer.on_configuration = [this, has_rebuilt_group = false](const Deployment& deployment) mutable {
-      if (!deployment.get_configuration().rebuilt_groups.empty() && !std::exchange(has_rebuilt_group, true))
-        evaluator_.discard_results();
+    observer.on_seals_revoked = [this] { evaluator_.discard_results(); };
+    observer.on_configuration = [this](const Deployment& deployment) {
       // A batch has only some of the sessions.
       if (!layout_.batch) follow_portfolio(deployment);
     };

@@ -149,6 +149,12 @@ struct GroupVisit {
   auto operator<=>(const GroupVisit&) const = default;
 };
 
+// Hosts with assignments below `version` may report a seal that is lost, or that follows from lost commits.
+struct SessionRebuild {
+  SessionAssignment session;
+  AssignmentNumber version = 0;  // The last that rebuilt a group which the session may have used.
+};
+
 struct Configuration {
   static constexpr std::size_t kMaxIncidentCount = 256;
 
@@ -172,6 +178,7 @@ struct Configuration {
   std::vector<Suspension> suspensions;
   std::vector<GroupVisit> visited_groups;     // Sorted. Only with LaunchSetup::streams.
   std::vector<std::uint32_t> rebuilt_groups;  // Their streams may have lost commits.
+  std::vector<SessionRebuild> session_rebuilds;
 
   const NodeSpec& get_spec(const LaunchSetup& setup, NodeIndex index) const {
     return index < setup.topology.size() ? setup.topology[index] : added_nodes.at(index - setup.topology.size());

@@ -119,11 +119,15 @@ void restart_group_users(ConfigurationDraft& draft, std::uint32_t group_index, M
       if (draft.nodes[index].machine != kNoMachine || draft.nodes[host].machine == kNoMachine) host = index;
     }
   }
+  std::erase_if(draft.session_rebuilds, [&](const SessionRebuild& rebuild) {
+    return hosts.contains({rebuild.session.strategy_index, rebuild.session.path});
+  });
   for (const auto& [key, index] : hosts) {
     const auto [strategy_index, path] = key;
     const bool may_have_read =
         !has_dependent_steps(path) && may_use_group(draft, {get_original_path(path), strategy_index}, group_index);
     restart_writer(draft, index, lost_machine, has_survivor && !may_have_read);
+    draft.session_rebuilds.push_back({{path, strategy_index}, draft.version});
   }
   draft.rebuilt_groups.push_back(group_index);
   draft.add_incident(

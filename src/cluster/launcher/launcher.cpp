@@ -21,6 +21,13 @@ bool have_sessions_ended(const Configuration& configuration) {
   return configuration.phase == RunPhase::kFinished || configuration.phase == RunPhase::kSuspended;
 }
 
+// Returns whether two replicas of a group are still copying it, so that no quorum of it can be read.
+bool is_rebuild_running(const Configuration& configuration) {
+  const std::vector<NodeIndex>& replicas = configuration.unrecovered_replicas;
+  return std::ranges::any_of(
+      replicas, [&](NodeIndex replica) { return std::ranges::count(replicas, get_peers(replica)[0]) > 0; });
+}
+
 // What earlier launches have left.
 struct LaunchHistory {
   RunTracker::History tracker;
@@ -161,10 +168,10 @@ class Launcher {
                               print_diagnostic("warning: {}\n", warning.annotation.text);
                               store_annotation(warning.annotation);
                             },
-                            [&](const SessionAssignment& session) {
-                              seals_.add_seal(session);
-                              profile_.add_seal(session, get_monotonic_time());
-                              sealing_machines_[session.strategy_index] = setup_.machines[machine].name;
+                            [&](const SessionSeal& seal) {
+                              seals_.add_seal(seal);
+                              profile_.add_seal(seal.session, get_monotonic_time());
+                              sealing_machines_[seal.session.strategy_index] = machine;
                             }},
                  note);
     }
@@ -176,7 +183,7 @@ class Launcher {
 
   void follow_run() {
     const LaunchNumber launch_number = get_launch_number(configuration_.version);
-    if (std::exchange(launch_number_, launch_number) != launch_number) incident_count_ = 0;
+    if (std::exchange(launch_number_, launch_number) != launch_number) incident_count_ = rebuild_count_ = 0;
     for (; incident_count_ < configuration_.incidents.size(); ++incident_count_) {
       publisher_.clear_progress_line();
       log_info("{}", configuration_.incidents[incident_count_].text);
@@ -190,13 +197,38 @@ class Launcher {
     inject_due_faults();
   }
 
-  // A seal does not tell whether it precedes a rebuild, so after one, only the end of all sessions proves it.
   void announce_sealed_strategies() {
-    if (!configuration_.rebuilt_groups.empty() && !std::exchange(has_rebuilt_group_, true))
-      seals_.restore_taken_strategies();
-    if (!configuration_.is_tape_journalled || (has_rebuilt_group_ && !have_sessions_ended(configuration_))) return;
+    // Any verdict may have read the feed in the rebuilt group, so all are revoked.
+    if (std::exchange(rebuild_count_, configuration_.rebuilt_groups.size()) < configuration_.rebuilt_groups.size()) {
+      seals_.revoke_seals(configuration_.session_rebuilds);
+      if (is_bug_planted("trust_seals_from_before_rebuild")) seals_.accept_revoked_seals();
+      observer_.on_seals_revoked();
+    }
+    if (have_sessions_ended(configuration_)) {
+      seals_.accept_revoked_seals();
+    } else if (is_rebuild_running(configuration_)) {
+      return;
+    }
+    if (!configuration_.is_tape_journalled) return;
     for (const std::uint32_t index : seals_.take_sealed_strategies())
-      observer_.on_strategy_sealed(index, sealing_machines_.at(index));
+      observer_.on_strategy_sealed(index, setup_.machines[choose_verdict_machine(index)].name);
+  }
+
+  // A verdict on a lost machine would wait for failure_timeout, and then for the end of the run.
+  MachineIndex choose_verdict_machine(std::uint32_t strategy_index) const {
+    const auto is_usable = [this](MachineIndex machine) {
+      return machine < configuration_.machines.size() &&
+             configuration_.machines[machine].exclusion < Exclusion::kLeaving;
+    };
+    const MachineIndex sealing_machine = sealing_machines_.at(strategy_index);
+    if (is_usable(sealing_machine)) return sealing_machine;
+    // Only a host's machine is known to load strategies.
+    std::vector<MachineIndex> machines;
+    for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
+      const MachineIndex machine = configuration_.nodes[index].machine;
+      if (is_usable(machine) && configuration_.get_spec(setup_, index).role == Role::kHost) machines.push_back(machine);
+    }
+    return machines.empty() ? sealing_machine : machines[strategy_index % machines.size()];
   }
 
   void announce_readiness() {
@@ -258,16 +290,16 @@ class Launcher {
   ProfileRecorder profile_;
   FaultSchedule faults_;
   SealTracker seals_;
-  std::map<std::uint32_t, std::string> sealing_machines_;  // By strategy.
+  std::map<std::uint32_t, MachineIndex> sealing_machines_;  // By strategy.
   // Those that an earlier launcher of the same launch has stored, and that the machines will repeat.
   std::multiset<std::pair<Timestamp, std::string>> stored_annotations_;
   RunStatus status_;  // Of this launch.
   LaunchNumber launch_number_ = 0;
   std::size_t incident_count_ = 0;
+  std::size_t rebuild_count_ = 0;
   NodeIndex started_node_count_ = 0;
   AssignmentNumber observed_version_ = 0;
   AssignmentNumber ready_version_ = 0;  // The last configuration whose nodes were all ready.
-  bool has_rebuilt_group_ = false;
   bool is_interrupted_ = false;
 };
 

@@ -8,15 +8,17 @@ namespace lomond {
 
 // Each member is optional, and is called on the launcher's thread.
 struct RunObserver {
-  // For each configuration that the launcher learns. The first with a rebuilt journal group, which may have lost sealed
-  // streams, revokes all earlier calls of on_strategy_sealed. The next ones follow the end of the last session.
+  // For each configuration that the launcher learns.
   std::function<void(const Deployment&)> on_configuration = [](const Deployment&) {};
   // When every node has been ready, and again whenever a node has moved.
   std::function<void(const Deployment&)> on_ready;
-  // Once per strategy, after its sessions, its checks and the feed are sealed. The last of its sessions ended on
-  // machine_name.
+  // Once per strategy, after its sessions, its checks and the feed are sealed. machine_name should compute its
+  // verdicts: the last of its sessions ended there, unless that machine has left.
   std::function<void(std::size_t strategy_index, const std::string& machine_name)> on_strategy_sealed =
       [](std::size_t, const std::string&) {};
+  // After each rebuild of a journal group, which may have lost sealed streams. It revokes all earlier calls of
+  // on_strategy_sealed. Each is repeated once the strategy's seals are proven again.
+  std::function<void()> on_seals_revoked = [] {};
   // The machines keep a finished run ready for another launcher to attach, until it is released. If this is set, it
   // receives the function that does so, and should call it once the results are written.
   std::function<void(std::function<void()> release_run)> on_finish;

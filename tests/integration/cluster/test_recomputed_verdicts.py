@@ -33,7 +33,8 @@ def wait_for_text(path, text):
     wait_until(lambda: path.exists() and text in path.read_text())
 
 
-def test_verdicts_describe_the_recomputed_sessions(network, tmp_path):
+def start_until_first_verdict(network, tmp_path, machines):
+    """The strategy `held` waits while tmp_path/hold exists. `early` sends no orders while tmp_path/pause exists."""
     strategy_file, hold_path, pause_path = tmp_path / "project" / "buyer.py", tmp_path / "hold", tmp_path / "pause"
     strategy_file.parent.mkdir()
     strategy_file.write_text(STRATEGY)
@@ -52,19 +53,30 @@ def test_verdicts_describe_the_recomputed_sessions(network, tmp_path):
         python = "{strategy_file}"
         parameters.hold_path = "{hold_path}"
         """
-    network.start_machines(9, MACHINES)
+    network.start_machines(9, machines)
     launcher, output_directory = start_on_machines(network, generate_tape(tmp_path / "day.itch", 10_000, 4), spec_text)
     verdicts_file = output_directory / "verdicts.jsonl"
     wait_for_text(verdicts_file, "}\n")
     assert json.loads(verdicts_file.read_text())["live"]["order_messages"] > 0
-    pause_path.touch()
+    return launcher, output_directory
+
+
+def test_verdicts_describe_the_recomputed_sessions(network, tmp_path):
+    launcher, output_directory = start_until_first_verdict(network, tmp_path, MACHINES)
+    verdicts_file = output_directory / "verdicts.jsonl"
+    (tmp_path / "pause").touch()
     for number in (1, 2, 3):
         network.power_off_machine(number)
     wait_for_text(output_directory / "annotations.txt", "may have lost commits")
-    hold_path.unlink()
+    # The other strategy is still held.
+    wait_until(lambda: any(line.endswith("\n") and json.loads(line)["recomputed_from_event"] == 0
+                           for line in verdicts_file.read_text().splitlines(keepends=True)))
+    early_verdicts = json.loads(verdicts_file.read_text())
+    (tmp_path / "hold").unlink()
     finish_program(launcher)
     strategies = read_summary(output_directory)["strategies"]
     assert export_rows(output_directory, "live", "outputs", "early") == []
+    assert early_verdicts == strategies[0]
     assert strategies[0]["live"]["order_messages"] == 0
     assert [strategy["recomputed_from_event"] for strategy in strategies] == [0, 0]
     assert sorted(map(json.loads, verdicts_file.read_text().splitlines()), key=lambda row: row["name"]) == strategies

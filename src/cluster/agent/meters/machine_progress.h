@@ -24,8 +24,12 @@ struct Warning {
   Annotation annotation;
 };
 
-// A SessionAssignment means that the session is sealed.
-using MachineNote = std::variant<Annotation, Warning, SessionAssignment>;
+struct SessionSeal {
+  SessionAssignment session;
+  AssignmentNumber host_assignment = 0;  // Of the host that has found the session sealed.
+};
+
+using MachineNote = std::variant<Annotation, Warning, SessionSeal>;
 
 // Since the machine joined the launch.
 struct MachineMeasurement {

@@ -1,11 +1,14 @@
-// Tells when all sessions and checks of a strategy are sealed.
+// Tells when all sessions and checks of a strategy are sealed, and no rebuild of a journal group may have changed that.
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 
-#include "cluster/placement/topology.h"
+#include "cluster/agent/meters/machine_progress.h"
+#include "cluster/controller/configuration.h"
 
 namespace lomond {
 
@@ -13,30 +16,57 @@ class SealTracker {
  public:
   explicit SealTracker(std::span<const NodeSpec> nodes) {
     for (const NodeSpec& node : nodes) {
-      for (const SessionAssignment& session : node.sessions) open_paths_[session.strategy_index].insert(session.path);
+      for (const SessionAssignment& session : node.sessions) strategies_[session.strategy_index][session.path] = {};
     }
   }
 
   // A restarted host reports its sessions again.
-  void add_seal(const SessionAssignment& session) {
-    std::set<SessionPath>& paths = open_paths_[session.strategy_index];
-    if (paths.erase(session.path) > 0 && paths.empty()) sealed_indices_.push_back(session.strategy_index);
+  void add_seal(const SessionSeal& seal) {
+    Session& session = strategies_[seal.session.strategy_index][seal.session.path];
+    session.host_assignment = std::max(session.host_assignment, std::optional(seal.host_assignment));
+    changed_indices_.insert(seal.session.strategy_index);
   }
 
-  // Returns each strategy's index once.
-  std::vector<std::uint32_t> take_sealed_strategies() { return std::exchange(sealed_indices_, {}); }
+  // Returns each strategy's index once between two calls of revoke_seals.
+  std::vector<std::uint32_t> take_sealed_strategies() {
+    const auto is_sealed = [](const auto& entry) {
+      return entry.second.host_assignment >= entry.second.rebuild_version;
+    };
+    std::vector<std::uint32_t> indices;
+    for (const std::uint32_t index : std::exchange(changed_indices_, {})) {
+      if (std::ranges::all_of(strategies_[index], is_sealed) && taken_indices_.insert(index).second)
+        indices.push_back(index);
+    }
+    return indices;
+  }
 
-  // The next call of take_sealed_strategies returns every sealed strategy.
-  void restore_taken_strategies() {
-    sealed_indices_.clear();
-    for (const auto& [strategy_index, paths] : open_paths_) {
-      if (paths.empty()) sealed_indices_.push_back(strategy_index);
+  // After a rebuild, every strategy is taken again. Each session of `rebuilds` first needs a seal from a host
+  // whose assignment is at least that version.
+  void revoke_seals(const std::vector<SessionRebuild>& rebuilds) {
+    taken_indices_.clear();
+    for (const auto& [session, version] : rebuilds)
+      strategies_[session.strategy_index][session.path].rebuild_version = version;
+    for (const auto& [index, sessions] : strategies_) changed_indices_.insert(index);
+  }
+
+  // The end of all sessions proves every seal, also if its last report was lost with a machine.
+  void accept_revoked_seals() {
+    for (auto& [index, sessions] : strategies_) {
+      for (auto& [path, session] : sessions) {
+        if (std::exchange(session.rebuild_version, 0) != 0) changed_indices_.insert(index);
+      }
     }
   }
 
  private:
-  std::map<std::uint32_t, std::set<SessionPath>> open_paths_;
-  std::vector<std::uint32_t> sealed_indices_;
+  struct Session {
+    std::optional<AssignmentNumber> host_assignment;  // The highest that has reported the seal.
+    AssignmentNumber rebuild_version = 0;
+  };
+
+  std::map<std::uint32_t, std::map<SessionPath, Session>> strategies_;
+  std::set<std::uint32_t> changed_indices_;
+  std::set<std::uint32_t> taken_indices_;
 };
 
 }  // namespace lomond

@@ -173,18 +173,16 @@ void SimulatedDeployment::launch_run() {
                                    get_path("cluster.toml"), false, [](const Path&) { return false; });
   while (!archive.poll_tape_hash()) sleep_for(100 * kMicrosecond);  // Another thread computes it.
 
-  std::set<std::size_t> sealed_strategies;
-  bool has_rebuilt_group = false;
+  sealed_strategies.clear();
   RunObserver observer;
-  observer.on_configuration = [&](const Deployment& deployment) {
-    configuration = deployment.get_configuration();
-    if (!configuration.rebuilt_groups.empty() && !std::exchange(has_rebuilt_group, true)) sealed_strategies.clear();
-  };
+  observer.on_configuration = [&](const Deployment& deployment) { configuration = deployment.get_configuration(); };
+  observer.on_seals_revoked = [&] { sealed_strategies.clear(); };
   observer.on_ready = [&](const Deployment&) {
     if (startup_time == kNever) startup_time = network.get_time() - command_time;
   };
   observer.on_strategy_sealed = [&](std::size_t index, const std::string&) {
-    if (!sealed_strategies.insert(index).second) throw SimulationViolation("strategy {} is announced twice", index);
+    if (!sealed_strategies.emplace(index, run.list_commits(index)).second)
+      throw SimulationViolation("strategy {} is announced twice", index);
     if (!run.is_strategy_sealed(index) && !run.has_lost_commits)
       throw SimulationViolation("strategy {} is announced before its seals", index);
   };
@@ -192,6 +190,8 @@ void SimulatedDeployment::launch_run() {
   for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
     if (!run.is_strategy_sealed(index) || !run.is_sealed(run.tape))
       throw SimulationViolation("the run has finished without the seals of strategy {} or the tape", index);
+    if (sealed_strategies.contains(index) && sealed_strategies.at(index) != run.list_commits(index))
+      throw SimulationViolation("the streams of strategy {} have changed since it was announced", index);
   }
 }
 

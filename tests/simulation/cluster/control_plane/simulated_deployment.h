@@ -62,6 +62,8 @@ class SimulatedDeployment final : Platform {
 
   Configuration configuration;  // The last that a launcher has had.
   std::string failure;          // Of the last command.
+  // The strategies that the last command has announced and not revoked, with their commits at that time.
+  std::map<std::size_t, std::vector<std::vector<std::uint64_t>>> sealed_strategies;
   std::size_t attachment_count = 0;
   Duration startup_time = kNever;  // Of the first command whose nodes were all ready.
 

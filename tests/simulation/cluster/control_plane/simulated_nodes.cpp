@@ -325,7 +325,8 @@ class SimulatedRunner final : public NodeRunner {
     const SimulatedRun::Stream& source = has_dependent_steps(session.path)
                                              ? run_.tape
                                              : run_.sessions[{get_original_path(session.path), session.strategy_index}];
-    if (!write_stream(node, stream, mode == SessionMode::kRun ? source.commits.size() : 0, status))
+    const std::size_t max_count = run_.record_count - (run_.held_strategy == session.strategy_index ? 1 : 0);
+    if (!write_stream(node, stream, mode == SessionMode::kRun ? std::min(source.commits.size(), max_count) : 0, status))
       return stream.commits.size();
     if (mode == SessionMode::kPause)
       status.handovers.push_back({session, HandoverState::kPaused, stream.commits.size()});
@@ -362,6 +363,14 @@ bool SimulatedRun::is_strategy_sealed(std::uint32_t strategy_index) const {
   return std::ranges::all_of(sessions, [&](const auto& entry) {
     return entry.first.strategy_index != strategy_index || is_sealed(entry.second);
   });
+}
+
+std::vector<std::vector<std::uint64_t>> SimulatedRun::list_commits(std::uint32_t strategy_index) const {
+  std::vector<std::vector<std::uint64_t>> commits;
+  for (const auto& [session, stream] : sessions) {
+    if (session.strategy_index == strategy_index) commits.push_back(stream.commits);
+  }
+  return commits;
 }
 
 std::size_t SimulatedRun::count_hosts(std::uint32_t address) const {

@@ -47,12 +47,15 @@ class SimulatedRun {
                                            Machine::EventHandler on_event);
   bool is_sealed(const Stream& stream) const { return stream.commits.size() == record_count; }
   bool is_strategy_sealed(std::uint32_t strategy_index) const;
+  // Returns the commits of each of its sessions.
+  std::vector<std::vector<std::uint64_t>> list_commits(std::uint32_t strategy_index) const;
   std::size_t count_hosts(std::uint32_t address) const;
   // Of the process with the latest assignment.
   SimulatedHost* find_session_host(SessionAssignment session) const;
 
   SimulatedNetwork& network;
-  std::size_t record_count = 50;  // Of each stream. A writer adds one per step.
+  std::size_t record_count = 50;               // Of each stream. A writer adds one per step.
+  std::optional<std::uint32_t> held_strategy;  // Its sessions do not write their last record.
   Stream tape;
   std::map<SessionAssignment, Stream> sessions;
   std::map<std::uint32_t, Group> groups;
