@@ -60,7 +60,7 @@ The busiest session's commits took 2.6 to 3.2 ms with both peers, 2.6 to 3.4 wit
 - **A group for each machine** costs another 30% in packets and CPU time, mostly for gossip and unshared flushes, and gained nothing in its one run.
 - **The median quorum is within 1.03 to 1.2 times the probe's.** What remains is the tail: the slowest sessions were on machines with over 30% steal time, where even the local hops have a p99 of 4 to 5 ms.
 - **A second instance of each session** on a peer, which the probe puts at 1.04 against 1.40 ms, was therefore not built. It shortens the median, but doubles the computation on the machines whose queues make the tail, and its commit
-  needs one particular peer. It should be tried when the busiest sessions have machines to themselves and their mean is near their median.
+  needs one particular peer. It should be tried when the busiest sessions have machines to themselves and their mean is near their median. It [was tried later](secondary-instance.md).
 
 ## Holes in the first proposal
 
