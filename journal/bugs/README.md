@@ -202,6 +202,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [The shifted system clock broke waits with an absolute deadline](strategy-process/shifted-clock-broke-absolute-deadlines.md)
 - [The shifted system clock broke timed waits and TLS](strategy-process/shifted-clock-broke-waits-and-tls.md)
 - [A crash that did not repeat was in no result](strategy-process/single-crash-was-not-reported.md)
+- [A Python strategy saw its template's PWD](strategy-process/stale-environment-in-template-child.md)
 - [A strategy could catch its own flood halt](strategy-process/strategy-catches-flood-halt.md)
 - [One strategy's exit stopped the whole run](strategy-process/strategy-exit-stopped-run.md)
 - [A strategy's write to a wrong descriptor destroyed a backtest](strategy-process/stray-write-destroyed-backtest.md)

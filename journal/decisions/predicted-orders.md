@@ -136,9 +136,47 @@ It sleeps until the worker has recovered and asks for the first block. The worke
 
 - The selection compares a session with 4 commits per slice, not with the run's busiest session. A predictor never stops, and a session without one still has a sleeping process.
 - Without `on_save`, a restart replays the day twice in turn, and a late start stalls the host's window for one replay.
-- A starting predictor reads the whole session stream and sends all past orders, because a block does not say at which order it starts.
 - The directory of a predictor stays if its worker is killed or hands over, and no successor starts on that host.
 - A worker's `cpu_ms` includes its predictor's, with no counter for that alone.
+
+## No round trip, and a start at a checkpoint (16d9ef2a)
+
+**Problem.** At 704fc3c, 3% of the night took 14.4 s with predictors and 16.0 s without, on 32 quiet cores. Predicted `live` steps still made a million exchanges, each with two context switches on both sides.
+One strategy's day waited 16 of its 31 s for the gateway.
+
+**Design.** The gateway already matched the predicted orders in one exchange. It now returns that whole result, with the number of reports before each order. `BatchingVenue`, between `VenueClient` and the socket,
+answers the following requests with the gateway's own class, `PredictedExchange`. The first request beyond the prediction carries all real orders as OUCH messages, and its reply must repeat the released reports.
+
+This reverses the first row of [Options](#options). The objection was that `live` would acknowledge orders that it has not sent. It has sent them, as predicted orders with equal bytes and arrival times, and each delivered report has come
+from its socket and from the gateway's matcher. A forecast report has the same standing. What changes is when a defect in the gateway's handling of real orders shows: at the end of the slice, and still before any wrong input.
+`VenueClient` and the recovery argument did not change, because a restore resends all orders since the checkpoint, deferred or not.
+
+| Change | Gain |
+|---|---|
+| No round trip, with [cheaper staging](step-cost.md#the-step-in-a-night) | At scale 0.03, 64,140 exchanges instead of 1.06 M. `live` workers with their predictors took 53 CPU seconds instead of 92, and gateways 14 instead of 33. The runs were on different machines, where `sim` took 46 and 51. All exports equal those of a default run |
+| A predictor forecasts, encodes and digests nothing but its outputs | Not measured alone. Those functions had about a fifth of a predictor's samples |
+| A predictor starts at a checkpoint that its worker writes for it | It had read the session's whole stream, and built its own books from the last periodic checkpoint on, in each of 300 processes. At scale 0.1, the night's kills had raised the replicas' CPU time from 54 to 102 s, and now raise it from 63 to 68 and 70. The second pair is from a VM with much steal time |
+| A predictor is a fork of its worker | A Python predictor imports no installed library, and none needs `exec`. Not timed |
+
+A worker writes that checkpoint only after the first checkpoint period, so that a short run whose `on_save` fails has the same result with and without predictors.
+
+**A tenth of the night**, `--scale 0.1 --seed 11 --setting cluster.predictor=true`, on 32 cores. Every verdict was correct. The first two rows precede the start at a checkpoint.
+
+| Run | Seconds | CPU seconds | Stolen |
+|---|---|---|---|
+| Without the kills | 27.1 | 559 | 1 |
+| With them | 43.5 | 690 | 4 |
+| With them, and the start at a checkpoint | 62.2, 51.9 | 877, 768 | 633, 419 |
+
+**The target of 200 s for a full night is not met**; the first row extrapolates to about 260 s. What stands in the way:
+
+- **CPU time.** 559 s fill the machine for 17.5 s. Each event is now delivered up to six times, which is about a third of that.
+- **Reserved cores.** Pollers took about 210 s more, although the bulk stage limited the run. Without any reservation, the runs with steal time were no faster.
+- **Sessions whose predictions fail.** The six nondeterministic strategies keep their steps. The busiest had 7,056, and waited 1.03 ms for each commit and 0.66 ms for its gateway, behind the others' large records and requests.
+
+**One strategy** with `--feed-from` and a predictor, on 8 cores of a loaded machine, took 4.4, 6.3 and 6.9 s for a tenth of a day. `live` waited 0.5 to 0.7 s for its gateway and used 0.9 CPU seconds with its predictor.
+
+**Not built.** A `SavedPrediction` stores 32 bytes per order, where a compact entry has 8. The gateway encodes a prediction's result in one turn. The planner and the scheduler know nothing of predictors.
 
 ## Wrong guesses
 
