@@ -39,6 +39,12 @@ hosts then had those books twice. On a small machine that strategy now holds bac
 
 No run was timed with and without these changes.
 
+## On a real machine
+
+The workload above, with 48 M messages, ran once at 2a54d005 on a virtual machine with one core and 3,984 MiB. It had the three hosts and the gateway, and a machine with 8 cores had all other roles.
+The run took 238 s, and all ten verdicts were `environment`, as expected. Sampled each second, anonymous and shared memory peaked at 2,278 MiB, at least 1,431 MiB stayed available, and the kernel killed nothing.
+Memory was thus never low, so shedding has run only in the simulation and with an imitated cgroup.
+
 ## Not built
 
 - Books are outside the budget. Four builders of all instruments take about 250 MiB each at this depth.
