@@ -155,26 +155,28 @@ from its socket and from the gateway's matcher. A forecast report has the same s
 |---|---|
 | No round trip, with [cheaper staging](step-cost.md#the-step-in-a-night) | At scale 0.03, 64,140 exchanges instead of 1.06 M. `live` workers with their predictors took 53 CPU seconds instead of 92, and gateways 14 instead of 33. The runs were on different machines, where `sim` took 46 and 51. All exports equal those of a default run |
 | A predictor forecasts, encodes and digests nothing but its outputs | Not measured alone. Those functions had about a fifth of a predictor's samples |
-| A predictor starts at a checkpoint that its worker writes for it | It had read the session's whole stream, and built its own books from the last periodic checkpoint on, in each of 300 processes. At scale 0.1, the night's kills had raised the replicas' CPU time from 54 to 102 s, and now raise it from 63 to 68 and 70. The second pair is from a VM with much steal time |
+| A predictor starts at a checkpoint that its worker writes for it | It had read the session's whole stream, and built its own books from the last periodic checkpoint on, in each of 300 processes. At scale 0.1, the night's kills had raised the replicas' CPU time from 54 to 102 s, and the run from 27.1 to 43.5 s. With the kills, they now take 58 and 62 s, and the run 30.2 and 33.0 s |
 | A predictor is a fork of its worker | A Python predictor imports no installed library, and none needs `exec`. Not timed |
 
 A worker writes that checkpoint only after the first checkpoint period, so that a short run whose `on_save` fails has the same result with and without predictors.
 
-**A tenth of the night**, `--scale 0.1 --seed 11 --setting cluster.predictor=true`, on 32 cores. Every verdict was correct. The first two rows precede the start at a checkpoint.
+**A tenth of the night**, `--scale 0.1 --seed 11 --setting cluster.predictor=true`, on 32 cores. Every verdict was correct. The first two rows precede the start at a checkpoint, and are from another VM.
 
 | Run | Seconds | CPU seconds | Stolen |
 |---|---|---|---|
 | Without the kills | 27.1 | 559 | 1 |
 | With them | 43.5 | 690 | 4 |
-| With them, and the start at a checkpoint | 62.2, 51.9 | 877, 768 | 633, 419 |
+| With them, and the start at a checkpoint (e5618075) | 33.0, 30.2 | 604, 563 | 15, 2 |
+| The same without reserved cores | 32.4 | 582 | 9 |
 
 **The target of 200 s for a full night is not met**; the first row extrapolates to about 260 s. What stands in the way:
 
 - **CPU time.** 559 s fill the machine for 17.5 s. Each event is now delivered up to six times, which is about a third of that.
-- **Reserved cores.** Pollers took about 210 s more, although the bulk stage limited the run. Without any reservation, the runs with steal time were no faster.
+- **Reserved cores.** Pollers took about 210 s more, although the bulk stage limited the run. Without any reservation, the run was no faster: a commit of the sessions below then took 3.5 ms.
 - **Sessions whose predictions fail.** The six nondeterministic strategies keep their steps. The busiest had 7,056, and waited 1.03 ms for each commit and 0.66 ms for its gateway, behind the others' large records and requests.
 
-**One strategy** with `--feed-from` and a predictor, on 8 cores of a loaded machine, took 4.4, 6.3 and 6.9 s for a tenth of a day. `live` waited 0.5 to 0.7 s for its gateway and used 0.9 CPU seconds with its predictor.
+**One strategy's full day** with `--feed-from` and a predictor, on 8 cores as in [earlier-feed.md](earlier-feed.md#a-full-day), took **11.0, 10.4 and 10.8 s** at e5618075, against 30.6 to 32.1 s on another VM before.
+Of `live`'s 9.1 to 9.6 s, it computes or waits for its predictor for 4.1, and waits 2.8 for the gateway and 2.2 for 3,033 commits. No night with predictors has run on a cluster with this design.
 
 **Not built.** A `SavedPrediction` stores 32 bytes per order, where a compact entry has 8. The gateway encodes a prediction's result in one turn. The planner and the scheduler know nothing of predictors.
 
