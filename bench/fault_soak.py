@@ -46,6 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--large", action="store_true", help="65 strategies; needs 16 cores to cover dedicated cores")
     parser.add_argument("--machines", type=int, help="the size of a cluster whose machines join, leave and fail")
     parser.add_argument("--steps", nargs="+", choices=STEPS, help="with --machines; by default, five random ones")
+    parser.add_argument("--planted-bug", default="", help="with --machines; a value of LOMOND_PLANTED_BUG")
     parser.add_argument("--predict", choices=["earlier_run", "predictor"], help="the source of predicted orders")
     parser.add_argument("--reference-program", type=Path, action="append", default=[PROGRAM],
                         help="another build of lomond, whose run without faults must give the same bytes")
@@ -122,7 +123,8 @@ def check_changing_cluster(arguments: argparse.Namespace, directory: Path, tape:
     if not enter_private_network():
         raise OSError("this system refuses network namespaces")
     directory.mkdir()
-    with closing(MachineNetwork(directory)) as network, ChangingRun(network, tape, scenario, arguments.machines) as run:
+    with (closing(MachineNetwork(directory)) as network,
+          ChangingRun(network, tape, scenario, arguments.machines, arguments.planted_bug) as run):
         run.execute_steps(arguments.steps or run.generator.choices(list(STEPS), k=5))
         totals.update(run.totals)
         return run.violations or check_run(run, references, totals)

@@ -37,7 +37,7 @@ class ChangingRun(RecordedRun):
     """Each method of STEPS injects faults while the strategies advance. A lost machine's files stay in the disk checks,
     because P2 concerns the moment of a delivery."""
 
-    def __init__(self, network: MachineNetwork, tape: Tape, scenario: Scenario, machine_count: int = 8,
+    def __init__(self, network: MachineNetwork, tape: Tape, scenario: Scenario, machine_count: int,
                  planted_bug: str = "") -> None:
         self.network, self.generator = network, random.Random(scenario.seed)
         self.violations: list[str] = []
