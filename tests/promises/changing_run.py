@@ -83,9 +83,14 @@ class ChangingRun(RecordedRun):
         return status
 
     def check_disks(self) -> None:
-        """The files of paused replicas are what a power loss leaves. The strategies continue as far as they can."""
-        replicas = [pid for agent in self.network.agents.values()
-                    for pid, name in list_process_names(agent.pid).items() if name.startswith("journal-")]
+        """The files of paused replicas are what a power loss leaves. One machine's replicas pause last, so that a
+        delivery after their flush alone has time to happen."""
+        machines = [pids for agent in self.network.agents.values() if (pids := [
+            pid for pid, name in list_process_names(agent.pid).items() if name.startswith("journal-")])]
+        self.generator.shuffle(machines)
+        replicas = [pid for pids in machines for pid in pids]
+        pause_processes([pid for pids in machines[1:] for pid in pids])
+        time.sleep(0.1)
         pause_processes(replicas)
         time.sleep(0.05)
         checker = Checker(self)
@@ -93,6 +98,11 @@ class ChangingRun(RecordedRun):
         send_signal(replicas, signal.SIGCONT)
         self.totals["disk_checks"] += 1
         self.violations += checker.check_interrupted_run()
+
+    def repeat_disk_checks(self) -> None:
+        for _ in range(8):
+            time.sleep(0.5)
+            self.check_disks()
 
     def replace_machine(self) -> None:
         """A machine with a host leaves, and another joins. One that takes part can fail meanwhile."""
@@ -288,4 +298,4 @@ class ChangingRun(RecordedRun):
 STEPS = {step.__name__: step for step in (
     ChangingRun.replace_machine, ChangingRun.lose_host, ChangingRun.lose_controller, ChangingRun.lose_group,
     ChangingRun.pause_replicas, ChangingRun.kill_processes, ChangingRun.slow_down_host, ChangingRun.break_link,
-    ChangingRun.lose_power)}
+    ChangingRun.lose_power, ChangingRun.repeat_disk_checks)}
