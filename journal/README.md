@@ -155,6 +155,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [check-of-corrected-verdicts](measurements/check-of-corrected-verdicts.md) | Do the corrected verdicts hold for another tester? | Mostly; the entry lists what did not | |
 | [check-of-replaced-tests](measurements/check-of-replaced-tests.md) | Are the replaced fault tests as strict as before? | Not all were | 6 of 10 tightened |
 | [promise-check-after-redesign](measurements/promise-check-after-redesign.md) | Do the promises hold with handovers, moving replicas and recomputation? | Recorded runs under combined faults | 5 defects, 4 of them after a rebuild |
+| [second-promise-check](measurements/second-promise-check.md) | Do they hold with the lone survivor, control relays and the packed feed? | Recorded runs, with the disks of all machines | 4 defects; all 7 planted bugs caught |
 | [scale](measurements/scale.md) | What do small tests miss? | A stale journal reader | 12 of 102,400 seeds |
 | [intermittent-failures](measurements/intermittent-failures.md) | Are rare failures product faults? | Some; others are test races | 13 failures in 42,100 C++ runs, then 0 |
 | [review](measurements/review.md) | What did a model's review find? | Defects in the ring and `verify` | 3 defects |
