@@ -71,7 +71,32 @@ One further run on each cluster, without balancing, changed between variants eve
 | The real-time class for relays, replicas, gateways and workers | 1.030 | Rejected: they then delay the tunnel |
 | Both peers always | 1.035 | Replaced |
 
+### With deferred turns, and on the news night
+
+Three other such clusters had 2.5 times the steal time. The build had the deferred turns, and paced only the groups of slow sessions. In periods of 1.5 s, with every machine's busiest session treated as setting the pace, and a standard error of 0.009:
+
+| Variant | Step | Its own turn and hold, us |
+|---|---|---|
+| No deferred turns | 1.041 | 382 |
+| **Deferred turns** | 0.943 | 226 |
+| Also no hold at all; bulk threads in the idle class | 0.978; 0.963 | 238; 226 |
+| Also workers that preempt; bulk time slices of 0.2 ms | 1.028; 1.016 | 222; 256 |
+
+Whole runs had paced books, one peer if ahead and deferred turns all on or all off, once each on each cluster, with the new balancer in both. Every verdict was correct.
+
+| Night | Last verdict, s: on; off | Commit of the ten busiest, us | Quorum p99, ms | Packets, M |
+|---|---|---|---|---|
+| Reference, scale 0.043, seed 8202 | 70.3, 75.9, 52.9; 62.8, 62.0, 62.7 | 2,360; 2,358 | 14.0; 16.6 | 2.20; 2.54 |
+| News, scale 0.03, seed 8203 | 69.9, 71.5, 61.7; 74.7, 83.0, 69.8 | 2,055; 2,211 | 14.5; 15.9 | 2.53; 2.87 |
+
+**The reference night was slower in two of three pairs.** Both ended with sessions that stayed on a machine with over 20% steal time, 21 and 12 s after 90% of the machines had finished. The likely cause is a **wrong guess: that a session's time
+outside its quorums is its own.** A deferred session waits for every second round, which the balancer took for computation that a follower could not catch up with. It now subtracts the measured waits. That fix has a test, and has not run on a cluster.
+
 ## Not built
 
+- No full night has run with these changes, no sparse cluster, and no measurement of the stalls after a lost machine.
+- A session whose two peers are slow leaves only by a handover, once its machine's mean quorum shows it. No session is moved off a peer, which would gain less than a move's 4%.
+- The balancer still charges a slow session 0.2 ms for each step of a deferred one.
+- After a handover in the full night, a `live` session waited 2 to 5 s for its gateway, which restores its books only at the login.
 - Followers, the restore of a gateway's books, and the replicas of the feed are not paced.
 - Multicast runs are not paced, because a sleeping host would lose packets.

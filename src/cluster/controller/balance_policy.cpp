@@ -14,6 +14,8 @@ constexpr double kStepOverhead = 200e-6;
 constexpr double kPeerRoundOverhead = 100e-6;
 // Without a local replica, a commit waits for two other machines instead of the first of two.
 constexpr double kRemoteQuorumFactor = 1.5;
+// In seconds. A step that waits longer outside its quorum does so for the other sessions of its machine.
+constexpr double kMaxOwnStepWait = 300e-6;
 
 // All times are in the unit of SessionLoad.
 struct MachineModel {
@@ -91,15 +93,16 @@ double predict_source_time(const MachineModel& source, const SessionLoad& moved)
 
 // It includes the time that the strategy sleeps or reads files, which is what the other terms do not explain.
 double predict_compute_time(const MachineModel& source, const MachineModel& target, const SessionLoad& moved) {
-  const double explained_time =
-      moved.cpu_time + moved.step_count * source.quorum_latency + source.work - get_work(moved) / source.core_count;
+  const double explained_time = moved.cpu_time + moved.wait_time + source.work - get_work(moved) / source.core_count;
   return moved.cpu_time * target.probe_time / source.probe_time + std::max(0.0, moved.active_time - explained_time);
 }
 
 double predict_target_time(const MachineModel& source, const MachineModel& target, const SessionLoad& moved) {
   const bool is_unmeasured_remote = target.sessions.empty() && target.peers.empty() && !source.peers.empty();
   const double latency = target.quorum_latency * (is_unmeasured_remote ? kRemoteQuorumFactor : 1);
-  const double own_time = predict_compute_time(source, target, moved) + moved.step_count * latency;
+  const double other_wait_time =
+      std::clamp(moved.wait_time - moved.step_count * source.quorum_latency, 0.0, moved.step_count * kMaxOwnStepWait);
+  const double own_time = predict_compute_time(source, target, moved) + moved.step_count * latency + other_wait_time;
   return std::max(own_time + target.work, target.time + get_work(moved) / target.core_count);
 }
 

@@ -83,13 +83,14 @@ struct SessionLoad {
   double active_time = 0;  // Its computation, and its waits for commits and for the gateway.
   double total_time = 0;   // Also its waits for the feed.
   double book_time = 0;    // The CPU time of its host's books.
+  double wait_time = 0;    // The part of active_time that is no computation.
   double remaining_share = 1;
 };
 
 // Those that are proportional to the slices.
-inline constexpr std::array kSessionLoadMembers{&SessionLoad::step_count, &SessionLoad::cpu_time,
+inline constexpr std::array kSessionLoadMembers{&SessionLoad::step_count,  &SessionLoad::cpu_time,
                                                 &SessionLoad::active_time, &SessionLoad::total_time,
-                                                &SessionLoad::book_time};
+                                                &SessionLoad::book_time,   &SessionLoad::wait_time};
 
 // From the launcher, after an edit of its cluster file.
 struct MembershipChange {

@@ -83,6 +83,7 @@ void SimulatedMachine::add_session_loads(MachineHealth& health) const {
   for (SessionLoad& load : health.session_loads) {
     load.active_time = load.step_count * step_latency + (total_step_count - load.step_count) * kStepWork;
     load.total_time = load.active_time;
+    load.wait_time = load.step_count * step_latency;
     load.book_time = launch_.streams[load.session].book_time;
     load.remaining_share = launch_.remaining_share;
     for (const auto member : kSessionLoadMembers) load.*member *= load.remaining_share;

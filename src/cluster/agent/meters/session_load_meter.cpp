@@ -60,6 +60,7 @@ void SessionLoadMeter::add_status(const NodeSpec& host, const NodeStatus& status
     sums.load.step_count += step_count;
     sums.load.cpu_time += sum_counters(increment->second->counters, "cpu_ms.") * kMillisecond / kSecond;
     sums.load.active_time += active_time;
+    sums.load.wait_time += active_time - get_seconds(Activity::kCompute);
     sums.load.total_time += active_time + get_seconds(Activity::kFeed);
   }
 }

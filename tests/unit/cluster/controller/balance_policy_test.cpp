@@ -33,7 +33,7 @@ class BalancePolicyTest : public testing::Test {
 
   void set_load(MachineIndex machine, double step_count, double latency) {
     const double time = step_count * latency;
-    view.machines[machine].health.session_loads = {{{SessionPath::kSim, machine}, step_count, 0, time, time}};
+    view.machines[machine].health.session_loads = {{{SessionPath::kSim, machine}, step_count, 0, time, time, 0, time}};
     view.machines[machine].health.quorum_latency = latency;
   }
 
@@ -55,6 +55,12 @@ TEST_F(BalancePolicyTest, AvoidsThePeersOfAnotherSlowSession) {
   EXPECT_EQ(find_target(), 4);
   set_load(3, 1000, 2.3e-3);
   EXPECT_EQ(find_target(), 7);
+}
+
+TEST_F(BalancePolicyTest, TakesNoWaitForOtherSessionsForComputation) {
+  set_load(0, 1000, 6e-3);
+  view.machines[0].health.quorum_latency = 2e-3;
+  EXPECT_NE(find_target(), kNoMachine);
 }
 
 TEST_F(BalancePolicyTest, PrefersAMachineWithAReplicaToAnEmptyOneWithout) {
