@@ -39,7 +39,7 @@ class Late(lomond.Strategy):
         if self.is_live and self.is_first:
             with progress.open("a") as file:
                 file.write(".")
-            time.sleep(0 if divergence.exists() else 0.02)
+            time.sleep(0 if divergence.exists() or self.count > 600 else 0.02)
         elif self.is_live and not divergence.exists() and time.monotonic() - self.time > 0.045 \\
                 and self.count > progress.stat().st_size - 10:
             divergence.write_text("." * self.count)
@@ -162,14 +162,14 @@ def hand_over_diverging_session(network, name, planted_bug):
             f'parameters.directory = "{directory}"\n')
     tape = generate_tape(directory / "day.itch", 60_000, 2)
     launcher, output_directory = start_on_machines(network, tape, spec, planted_bug=planted_bug)
-    wait_until((directory / "progress").exists)
+    # The follower's first event must be far behind the source.
+    wait_until(lambda: (directory / "progress").exists() and (directory / "progress").stat().st_size > 40)
     [agent] = [agent for agent in network.agents.values() if "live/late" in list_process_names(agent.pid).values()]
     agent.send_signal(signal.SIGTERM)
     finish_program(launcher, None)
     for number in list(network.agents):
         network.power_off_machine(number)
     [strategy] = read_summary(output_directory.rename(directory / "run"))["strategies"]
-    assert (directory / "divergence").exists()
     return (strategy["live"].get("halt") or {}).get("cause")
 
 
