@@ -176,7 +176,18 @@ A worker writes that checkpoint only after the first checkpoint period, so that 
 - **Sessions whose predictions fail.** The six nondeterministic strategies keep their steps. The busiest had 7,056, and waited 1.03 ms for each commit and 0.66 ms for its gateway, behind the others' large records and requests.
 
 **One strategy's full day** with `--feed-from` and a predictor, on 8 cores as in [earlier-feed.md](earlier-feed.md#a-full-day), took **11.0, 10.4 and 10.8 s** at e5618075, against 30.6 to 32.1 s on another VM before.
-Of `live`'s 9.1 to 9.6 s, it computes or waits for its predictor for 4.1, and waits 2.8 for the gateway and 2.2 for 3,033 commits. No night with predictors has run on a cluster with this design.
+Of `live`'s 9.1 to 9.6 s, it computes or waits for its predictor for 4.1, and waits 2.8 for the gateway and 2.2 for 3,033 commits.
+
+**On 131 small machines**, the question was what limits a night whose steps need no round trip. One run of `--scale 0.05 --seed 7301 --no-kills` at f6655ed4 took **45.2 s**, with correct verdicts. 5b9f063 had taken 59 s on another cluster.
+
+| | |
+|---|---|
+| Limit | 6.2 s, for 846 CPU seconds |
+| Verdicts: half, 90%, last | 15.7, 16.4 and 44.8 s. Start-up took 3 s, and the sequencer 11.6 s |
+| Cores until 90% | Computing 54%, sending 1.3%, disk 0.4%, waiting 33%, stolen 12% |
+| Why the last were last | One core had the `sim` sessions of both strategies on 500 instruments, and was also the last to finish its replays. It computed for 38 s and received 991 MB. Their `live` sessions shared another core |
+
+The target of 300 s for a full night would be 15 s here, so it is **not met**. The next step is to give each wide session a machine of its own when the run has predictors, because steps then no longer set the pace.
 
 **Not built.** A `SavedPrediction` stores 32 bytes per order, where a compact entry has 8. The gateway encodes a prediction's result in one turn. The planner and the scheduler know nothing of predictors.
 
