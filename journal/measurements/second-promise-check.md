@@ -9,7 +9,7 @@ A model that wrote none of the product checked the changes since 4edc6d1. It wro
 | Bug | Scenario | Attempts that failed |
 |---|---|---|
 | `append_before_link_commit` | One replica is paused, and another has a slow disk and runs for 5 ms at a time, so the test sees the disks between any two commits | A local run moves no stream |
-| `hand_over_before_verification` | The strategy notices that it has waited as a follower, stalls, and then diverges | |
+| `hand_over_before_verification` | The strategy notices that it has waited as a follower, stalls, and then diverges | A follower that starts while its source is still at the first events diverges too early |
 | `match_checkpoint_by_count`, which replaced `keep_stale_checkpoint` | Sessions move to another group than their checkpoints, and each group is rolled back in turn | Other `checkpoint_slices` do not shift the records, so the stale checkpoint was valid. A prediction does. One version "caught" the bug only because its readers were of another build |
 
 The last check also never read a disk while machines changed. `bench/fault_soak.py --machines N` now pauses all replicas about twice per fault, and requires each delivered input on two machines.
@@ -43,6 +43,7 @@ One machine's replicas pause 100 ms after the others, so random runs now also ca
 | The restarted host of a trailing window | None was built. Without its kill, the test passes too, with 145 reloads instead of 161 | It only excludes that the host takes the whole rest from the journal. The earlier version had the same bound |
 | Two machines return with empty disks | | Its new assertion repeated its wait. It now requires that nothing is recomputed |
 | The replica policy, the state store and the lost sequencer | None; read only | Each asserts exact sets or messages for the new rule, and keeps a case for the old outcome |
+| The order of sessions' turns | None; read only | Three tests assert the exact order of the new rule. No result depends on it |
 | The gateway drops a report of a predicted order | | It no longer requires the same event as without a prediction, because exchanges are batched. It compares every input before the halt instead |
 
 ## New commands on nine namespace machines
@@ -64,7 +65,7 @@ One machine's replicas pause 100 ms after the others, so random runs now also ca
 | `fault_soak.py --machines 8` | 8074df69, 4ac6cdb9 | 39, with 405 disk checks | Pass |
 | The same with 70 machines, which lose their controller and a tenth twice | d6ba59b0 | 4 | Pass |
 | `fault_soak.py --predict`, both sources | d6ba59b0 | 16 | Pass |
-| Outside clients, each run with two rebuilds and a second fault | d6ba59b0, 66678e2a | 27 | Sessions halt, with the reason, only if their gateway is lost or paused before it has confirmed the survivor |
+| Outside clients, each run with two rebuilds and a second fault | d6ba59b0, 66678e2a | 27 | Sessions halt, with the reason, only if their gateway is lost, or replaced after a pause, before it has confirmed the survivor |
 | 6 M messages and 24 strategies on 20 machines, 12 faults each | d6ba59b0 | 4 | Equal exports |
 | Secondary instances for every session, before their [removal](../decisions/secondary-instance.md) | A draft of 6f34b063 | 23, with 8,800 early saves and 7 adopted proposals | Pass. `answer_secondary_without_notice` fails one of two runs |
 | 24 tapes with extreme values in every field, and both real samples | d6ba59b0 | 26 | The exported feed equals the tape, apart from tracking numbers |
@@ -72,6 +73,8 @@ One machine's replicas pause 100 ms after the others, so random runs now also ca
 | `verdict_task_waits_on_large_packet_cut` | 16d9ef2 | 10 in a row | Pass |
 
 All 185 regression scripts ran on 68e6f6ab. `truncated_copy_passes_verify` failed once in its set-up, which needs one order of a parallel copy within 200 attempts, and passed two reruns on e56b3399.
+
+After the last change of behaviour, on 80adf3f1, 8 more runs of the machine load, 6 of the process load, 7 with outside clients and the 209 commands passed.
 
 ## Not covered
 
