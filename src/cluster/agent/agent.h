@@ -8,7 +8,7 @@
 #include "cluster/agent/launch_plan.h"
 #include "cluster/agent/meters/machine_progress.h"
 #include "cluster/agent/transport/relay_router.h"
-#include "cluster/controller/peer_messages.h"
+#include "cluster/controller/state/peer_messages.h"
 
 namespace lomond {
 

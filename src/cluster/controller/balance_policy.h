@@ -2,8 +2,8 @@
 // journal/decisions/session-moves.md derives the model.
 #pragma once
 
-#include "cluster/controller/configuration_draft.h"
 #include "cluster/controller/load_history.h"
+#include "cluster/controller/state/configuration_draft.h"
 
 namespace lomond {
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "cluster/controller/controller.h"
-#include "cluster/controller/peer_messages.h"
+#include "cluster/controller/state/peer_messages.h"
 
 namespace lomond {
 

@@ -6,8 +6,8 @@
 #include "cluster/controller/machine_policy.h"
 #include "cluster/controller/move_policy.h"
 #include "cluster/controller/pace_policy.h"
-#include "cluster/controller/peer_messages.h"
 #include "cluster/controller/replica_policy.h"
+#include "cluster/controller/state/peer_messages.h"
 
 namespace lomond {
 

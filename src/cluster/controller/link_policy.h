@@ -1,7 +1,7 @@
 // Excludes the fewest machines so that no node depends on a broken link. The controller reaches both ends of these.
 #pragma once
 
-#include "cluster/controller/configuration_draft.h"
+#include "cluster/controller/state/configuration_draft.h"
 
 namespace lomond {
 

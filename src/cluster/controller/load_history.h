@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "cluster/controller/cluster_view.h"
+#include "cluster/controller/state/cluster_view.h"
 
 namespace lomond {
 

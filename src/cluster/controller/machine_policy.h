@@ -1,7 +1,7 @@
 // Excludes machines that are silent or slow, and admits excluded ones again, and relieves those whose memory is low.
 #pragma once
 
-#include "cluster/controller/configuration_draft.h"
+#include "cluster/controller/state/configuration_draft.h"
 
 namespace lomond {
 

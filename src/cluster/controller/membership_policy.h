@@ -1,7 +1,7 @@
 // Machines that join or leave a running launch, and the choice of its voters.
 #pragma once
 
-#include "cluster/controller/configuration_draft.h"
+#include "cluster/controller/state/configuration_draft.h"
 
 namespace lomond {
 

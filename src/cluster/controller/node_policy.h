@@ -2,7 +2,7 @@
 // logs.
 #pragma once
 
-#include "cluster/controller/configuration_draft.h"
+#include "cluster/controller/state/configuration_draft.h"
 
 namespace lomond {
 

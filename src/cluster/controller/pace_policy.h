@@ -2,7 +2,7 @@
 // falls behind that way is no longer ahead before the run has to wait for it. See journal/decisions/pacing.md.
 #pragma once
 
-#include "cluster/controller/cluster_view.h"
+#include "cluster/controller/state/cluster_view.h"
 
 namespace lomond {
 

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "cluster/controller/configuration.h"
+#include "cluster/controller/state/configuration.h"
 
 namespace lomond {
 

@@ -1,7 +1,7 @@
 // Restarts the nodes that need it after a group may have lost commits. See journal/decisions/lost-replicas.md.
 #pragma once
 
-#include "cluster/controller/configuration_draft.h"
+#include "cluster/controller/state/configuration_draft.h"
 
 namespace lomond {
 

@@ -1,7 +1,7 @@
 // Decides when a replica may leave its disk, and restores each group's third copy.
 #pragma once
 
-#include "cluster/controller/configuration_draft.h"
+#include "cluster/controller/state/configuration_draft.h"
 
 namespace lomond {
 

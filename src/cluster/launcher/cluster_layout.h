@@ -1,7 +1,7 @@
 // Derives a run's node counts and first placement from its machines and its strategies' instruments.
 #pragma once
 
-#include "cluster/controller/control_timeouts.h"
+#include "cluster/controller/state/control_timeouts.h"
 #include "cluster/launcher/abandonment.h"
 #include "cluster/placement/load_model.h"
 #include "cluster/placement/placement.h"

@@ -1,7 +1,7 @@
 // The fixed intervals of launchers, agents and supervisors. control_timeouts.h has those that vary.
 #pragma once
 
-#include "cluster/controller/control_timeouts.h"
+#include "cluster/controller/state/control_timeouts.h"
 
 namespace lomond {
 

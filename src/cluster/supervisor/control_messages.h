@@ -3,7 +3,7 @@
 
 #include "base/counters.h"
 #include "base/profiling/commit_hops.h"
-#include "cluster/controller/machine_health.h"
+#include "cluster/controller/state/machine_health.h"
 #include "cluster/placement/suspension.h"
 #include "io/network/channel.h"
 #include "io/network/wait_monitor.h"

@@ -7,7 +7,7 @@
 
 #include "adapters/ring/slice_ring.h"
 #include "base/clock.h"
-#include "cluster/controller/machine_health.h"
+#include "cluster/controller/state/machine_health.h"
 #include "runtime/stream/handover.h"
 
 namespace lomond {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/hash.h"
-#include "cluster/controller/machine_health.h"
+#include "cluster/controller/state/machine_health.h"
 #include "io/scheduler/idle_meter.h"
 
 namespace lomond {

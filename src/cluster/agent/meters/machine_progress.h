@@ -1,7 +1,7 @@
 // What a machine tells the launcher. Each value is a total or has an index, so a launcher can attach at any time.
 #pragma once
 
-#include "cluster/controller/machine_health.h"
+#include "cluster/controller/state/machine_health.h"
 #include "cluster/supervisor/control_messages.h"
 #include "telemetry/machine_usage.h"
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "cluster/controller/peer_messages.h"
+#include "cluster/controller/state/peer_messages.h"
 #include "cluster/supervisor/control_messages.h"
 #include "io/scheduler/bulk_pacer.h"
 

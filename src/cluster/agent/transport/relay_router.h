@@ -4,7 +4,7 @@
 #pragma once
 
 #include "cluster/agent/transport/control_relay.h"
-#include "cluster/controller/control_timeouts.h"
+#include "cluster/controller/state/control_timeouts.h"
 #include "cluster/placement/cluster_file.h"
 
 namespace lomond {

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "cluster/agent/meters/machine_progress.h"
-#include "cluster/controller/configuration.h"
+#include "cluster/controller/state/configuration.h"
 
 namespace lomond {
 

@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "cluster/controller/machine_health.h"
+#include "cluster/controller/state/machine_health.h"
 
 namespace lomond {
 

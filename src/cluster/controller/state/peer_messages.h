@@ -1,7 +1,7 @@
 // Messages between the machines of one launch. Any of them may be lost, delayed, repeated or reordered.
 #pragma once
 
-#include "cluster/controller/machine_health.h"
+#include "cluster/controller/state/machine_health.h"
 
 namespace lomond {
 

@@ -1,7 +1,7 @@
 // What runs where. The controller commits each version to a majority of the voters before any machine acts on it.
 #pragma once
 
-#include "cluster/controller/control_timeouts.h"
+#include "cluster/controller/state/control_timeouts.h"
 #include "cluster/placement/placement.h"
 #include "cluster/placement/suspension.h"
 #include "journal/writer_epoch.h"

@@ -1,7 +1,7 @@
 // The next version of a configuration, with the queries and edits that the controller's policies share.
 #pragma once
 
-#include "cluster/controller/cluster_view.h"
+#include "cluster/controller/state/cluster_view.h"
 
 namespace lomond {
 

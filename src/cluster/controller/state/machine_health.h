@@ -1,7 +1,7 @@
 // What a machine tells the controller.
 #pragma once
 
-#include "cluster/controller/configuration.h"
+#include "cluster/controller/state/configuration.h"
 
 namespace lomond {
 

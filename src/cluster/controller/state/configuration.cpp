@@ -1,4 +1,4 @@
-#include "cluster/controller/configuration.h"
+#include "cluster/controller/state/configuration.h"
 
 #include "base/planted_bug.h"
 
