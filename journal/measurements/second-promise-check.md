@@ -62,14 +62,14 @@ One machine's replicas pause 100 ms after the others, so random runs now also ca
 |---|---|---|---|
 | The last check's machine load, with handovers, rebuilds and resumes, on both clocks | 16d9ef2 to e56b3399 | 81 | Two wall-clock runs met the interrupted rebuild. One halted a session as documented, which the check has learned since |
 | Its process load | 8074df69 | 30 | Pass |
-| `fault_soak.py --machines 8` | 8074df69, 4ac6cdb9 | 39, with 405 disk checks | Pass |
+| `fault_soak.py --machines 8` | 8074df69, d6ba59b0 | 39, with 405 disk checks | Pass |
 | The same with 70 machines, which lose their controller and a tenth twice | d6ba59b0 | 4 | Pass |
 | `fault_soak.py --predict`, both sources | d6ba59b0 | 16 | Pass |
 | Outside clients, each run with two rebuilds and a second fault | d6ba59b0, 66678e2a | 27 | Sessions halt, with the reason, only if their gateway is lost, or replaced after a pause, before it has confirmed the survivor |
 | 6 M messages and 24 strategies on 20 machines, 12 faults each | d6ba59b0 | 4 | Equal exports |
 | Secondary instances for every session, before their [removal](../decisions/secondary-instance.md) | A draft of 6f34b063 | 23, with 8,800 early saves and 7 adopted proposals | Pass. `answer_secondary_without_notice` fails one of two runs |
 | 24 tapes with extreme values in every field, and both real samples | d6ba59b0 | 26 | The exported feed equals the tape, apart from tracking numbers |
-| Runs and bundles of 5b9f063 and 4edc6d1: both clocks, predictors, backtests and stopped runs | 4ac6cdb9 | 209 commands | Output and status equal those of the program that stored them |
+| Runs and bundles of 5b9f063 and 4edc6d1: both clocks, predictors, backtests and stopped runs | d6ba59b0 | 209 commands | Output and status equal those of the program that stored them |
 | `verdict_task_waits_on_large_packet_cut` | 16d9ef2 | 10 in a row | Pass |
 
 All 185 regression scripts ran on 68e6f6ab. `truncated_copy_passes_verify` failed once in its set-up, which needs one order of a parallel copy within 200 attempts, and passed two reruns on e56b3399.
