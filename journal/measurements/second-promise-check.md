@@ -74,7 +74,8 @@ One machine's replicas pause 100 ms after the others, so random runs now also ca
 
 All 185 regression scripts ran on 68e6f6ab. `truncated_copy_passes_verify` failed once in its set-up, which needs one order of a parallel copy within 200 attempts, and passed two reruns on e56b3399.
 
-After the last change of behaviour, on 80adf3f1, 8 more runs of the machine load, 6 of the process load, 7 with outside clients and the 209 commands passed.
+On 80adf3f1, 8 more runs of the machine load, 10 of the process load, 13 of the soak with 8 or 40 machines, 7 with outside clients and the 209 commands passed. So did 184 of the 185 scripts.
+`worker_exceeds_4_gib` reached its timeout of 280 s beside that load, within its memory limit. Repeated side by side, it passed in about 260 s on both this commit and 68e6f6ab.
 
 ## Not covered
 
