@@ -274,6 +274,7 @@ class ChangingRun(RecordedRun):
         self.network.power_off_machine(number)
         if kind == "erase":
             pause_processes(pids)
+            send_signal(pids, signal.SIGKILL)
             directory = Path(self.network.directory, f"data{number}")
             directory.rename(f"{directory}-erased-{time.monotonic_ns()}")
 
