@@ -1,9 +1,11 @@
 """Order entry in OUCH 5.0."""
 
+import re
+import shlex
 import struct
 
 import pytest
-from harness import export_rows, export_stream, read_summary
+from harness import ROOT, export_rows, export_stream, read_summary, run_program
 from nasdaq_client import split_frames
 from ouch5_messages import (EXPIRE_TIME, FIRM, MAX_FLOOR, MINIMUM_QUANTITY, POST_ONLY, PRICE_TYPE, USER_REFERENCE_INDEX,
                             decode_report, encode_cancel, encode_enter, encode_modify, encode_replace)
@@ -37,6 +39,20 @@ def test_order_is_accepted_filled_replaced_modified_and_canceled(client):
     assert filled[2:] == (5, 100, ASK, "R", 1, {})
     assert replaced[2:] == (6, 9, "B", 300, "CALM", PASSIVE_PRICE + 100, "5", "Y", 3, "A", "N", "N", "L", "third", {})
     assert (modified[2:], canceled[2:]) == ((9, "B", 200, {}), (9, 200, "U", {}))
+
+
+def test_documented_example_trades_and_exports_its_fill(tmp_path):
+    page = (ROOT / "docs/reference/protocols.md").read_text()
+    tables = re.search(r"```toml\ntape = .*?\n(.*?)```", page, re.DOTALL)[1]
+    export_command = re.search("^lomond (export runs/venue.*)", page, re.MULTILINE)[1]
+    (tmp_path / "desk1.txt").write_text("secret\n")
+    with ServedVenue(tmp_path, tables) as venue:
+        client = venue.open_connection("DESK1").log_in("DESK1", "secret")
+        assert [report.type for report in exchange_messages(client, 3, encode_enter(1, ASK))] == ["S", "A", "E"]
+        venue.interrupt_venue()
+    arguments = [word.replace("runs/venue", str(venue.output_directory)) for word in shlex.split(export_command)]
+    assert [row.split(b",")[1] for row in run_program(*arguments).stdout.splitlines()] == [
+        b"type", b"system", b"accepted", b"filled"]
 
 
 def test_post_only_and_expire_time_take_effect(client):
