@@ -70,10 +70,23 @@ bool is_group_healthy(const ConfigurationDraft& draft, NodeIndex replica) {
   return is_healthy(replica) && std::ranges::all_of(get_peers(replica), is_healthy);
 }
 
-void move_before_disk_is_full(ConfigurationDraft& draft, NodeIndex replica) {
+// Of the journal machines that could take a replica. Returns 0 if all their disks are low.
+std::uint64_t find_max_free_size(const ConfigurationDraft& draft) {
+  const std::vector<bool> is_unavailable = draft.list_unavailable_machines();
+  std::uint64_t max_size = 0;
+  for (MachineIndex machine = 0; machine < is_unavailable.size(); ++machine) {
+    const MachineHealth& health = draft.view.machines[machine].health;
+    if (!is_unavailable[machine] && draft.setup.machines[machine].has_role(Role::kJournal) && !is_disk_low(health))
+      max_size = std::max(max_size, health.free_disk_size);
+  }
+  return max_size;
+}
+
+// max_free_size spares the search for a target, which every replica would repeat in every plan while all disks are low.
+void move_before_disk_is_full(ConfigurationDraft& draft, NodeIndex replica, std::uint64_t max_free_size) {
   const MachineIndex machine = draft.nodes[replica].machine;
   const MachineHealth& health = draft.view.machines[machine].health;
-  if (!is_disk_low(health) || !is_group_healthy(draft, replica)) return;
+  if (!is_disk_low(health) || max_free_size <= 2 * health.free_disk_size || !is_group_healthy(draft, replica)) return;
   const std::optional<MachineIndex> target = find_replica_target(draft, replica);
   if (!target) return;
   const MachineHealth& target_health = draft.view.machines[*target].health;
@@ -277,9 +290,10 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
         is_disk_given_up(draft, replica) && rebuild_group(draft, replica, is_replica_silent(draft, replica));
   }
   restart_finished_writers(draft);
+  const std::uint64_t max_free_size = find_max_free_size(draft);
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
     if (is_rebuilding[replica] || (needs_other_machine(draft, replica) && try_moving_replica(draft, replica))) continue;
-    move_before_disk_is_full(draft, replica);
+    move_before_disk_is_full(draft, replica, max_free_size);
     if (is_replica_lost(draft, replica) || draft.get_health(replica).has_failed()) check_peers(draft, replica);
     if (find_replica_outage(draft, replica) != nullptr) check_blocked_peers(draft, replica);
     check_quorum(draft, replica);
