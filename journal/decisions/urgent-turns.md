@@ -46,7 +46,7 @@ Runs on one VM differ by up to a factor of 2 with the host's load. The first two
 | The probe afterwards, scaled to a night, s | 253, 440, 259 | 283, 235, 252 |
 | 4 cores, scale 0.002, s | 17.1, 20.9, 18.4 | 18.0, 22.9, 18.7 |
 
-**4 cores were 2 to 10% slower in each pair**, with 4 to 14% more rounds. Which change caused it is not known. No core is reserved there, so urgent sessions do not run first.
+4 cores were 2 to 10% slower in each pair, with 4 to 14% more rounds. **The slowdown did not reproduce** in 22 later pairs: see [four-cores](../measurements/four-cores.md). No core is reserved there, so urgent sessions do not run first.
 One simultaneous pair on an overloaded machine, with the earlier and the new constants of the round policy, took 101 s each.
 
 One full night with seed 4604 had no wrong verdict. The probe took 252 s before it and 254 s after it. Another, with seed 7101 at 98e635b, had 1,230 s of steal time and took 477 s.
