@@ -111,3 +111,27 @@ The ratio held, but the twentieth had hidden three things:
 ## The full night on 500 small machines
 
 **The question:** does the night meet 900 s when each busy session can have a machine and peers of its own, and do start-up, the control plane and the feed's tree hold at that size? A twentieth hid the costs that grow with the day.
+
+One run of 80adf3f1 on 499 workers, with seed 8103, a compressed tape and the three kills, had correct verdicts. The probe took 1.76 ms for the median writer, and 1.41 and 2.19 ms for the best and worst tenth.
+
+| | |
+|---|---|
+| Command to last verdict; limit | **967 s**; 909 s for 516,673 commits at the probe's median, so 1.06 times. At the best tenth's, it is 729 s |
+| Start-up: half, 90%, last; tape | 2.3, 2.4 and 6.6 s; 130 s |
+| Half, 90% and the last machine | `sim` 280, 749 and 941 s. `live` 244, 718 and 961 s. Verdicts 354, 773 and 966 s |
+| Cores until 90% | Computing 27%, sending 1%, disk 2.4%, waiting 66%, stolen 3.4% |
+| The last session's hops, p50 and p99 in us | Round 63 and 1,290. Quorum 1,494 and 4,863. Wake-up 26 and 646 |
+| Its compute, commit, gateway, feed and fault, s | 143, 789, 8, 2, 17. Only 50 s of the first were its own CPU time |
+| Why the last were last | They had the most commits. The last had 482,774, and shared its machine, whose sessions made 604,621 |
+| Machines excluded; sessions restarted; handed over | 127; 527; 353 |
+| CPU seconds | 51,400: replicas 18,800, hosts 16,300, workers 8,000, gateways and engines 4,800, publishers 3,200. Tunnels and the rest took 68,800 |
+| Network | 330 GB in 214 M packets, of which publishers forwarded 224 GB |
+
+The ratio is under the target of 1.3, because the balancer finds machines that are better than the median. The 900 s are missed. This cluster's median commit was 16% slower than that of the 131 machines above. What the run exposed:
+
+- **The controller was [saturated](../bugs/cluster/low-disks-saturated-the-controller.md)** from about 125 s on, and changed three times. It excluded 28 machines for their round trips. At about 700 s, 69 machines counted as silent at once
+  and returned within seconds, which moved 72 replicas. Whether that was the controller, a relay or the network is not known.
+- **Busy sessions still share machines** while two thirds of the cluster wait. The last one waited 0.19 ms per step for its core, which is 93 s.
+- **The launcher had 3.8 GB** after 510 s, which a 4 GB machine could not give it. The portfolio's follower is the likely cause.
+- **Progress showed 0% for the first 50 s,** while the busy sessions advanced. It waited for two publishers, and then for one strategy.
+- The last tenth of the progress takes about 10 s, so the estimate of the remaining time is 90 s too long.
