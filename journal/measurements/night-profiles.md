@@ -133,5 +133,5 @@ The ratio is under the target of 1.3, because the balancer finds machines that a
   and returned within seconds, which moved 72 replicas. Whether that was the controller, a relay or the network is not known.
 - **Busy sessions still share machines** while two thirds of the cluster wait. The last one waited 0.19 ms per step for its core, which is 93 s.
 - **The launcher had 3.8 GB** after 510 s, which a 4 GB machine could not give it. The portfolio's follower is the likely cause.
-- **Progress showed 0% for the first 50 s,** while the busy sessions advanced. It waited for two publishers, and then for one strategy.
+- **Progress showed 0% for the first 50 s,** while the busy sessions advanced. A host with only a late starter reported nothing until the sequencer had reached 11:07. Such a host now counts only once the others pass its start.
 - The last tenth of the progress takes about 10 s, so the estimate of the remaining time is 90 s too long.

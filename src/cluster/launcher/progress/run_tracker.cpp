@@ -17,6 +17,14 @@ bool has_trading_sessions(const NodeSpec& spec) {
 }
 bool has_sessions(const NodeSpec& spec) { return has_live_sessions(spec) || spec.role == Role::kHost; }
 
+Timestamp find_first_start_time(const LaunchPlan& plan, const NodeSpec& spec) {
+  if (spec.role != Role::kHost || spec.sessions.empty()) return 0;
+  Timestamp time = kNever;
+  for (const SessionAssignment session : spec.sessions)
+    time = std::min(time, plan.cluster.record.spec.strategies.at(session.strategy_index).live.strategy.start_time);
+  return time;
+}
+
 }  // namespace
 
 std::span<const MachineNote> RunTracker::add_progress(MachineIndex machine, const MachineProgress& progress,
@@ -63,13 +71,23 @@ const NodeProgress& RunTracker::get_node(NodeIndex index) const {
 const NodeProgress& RunTracker::find_slowest_node(bool (*is_selected)(const NodeSpec&)) const {
   static const NodeProgress kNone;
   const NodeProgress* slowest = &kNone;
+  // A host with only late starters reports no progress until the sequencer reaches them. It is behind only after the
+  // others have passed them.
+  std::pair<Timestamp, const NodeProgress*> next_starter(kNever, nullptr);
   for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
     if (configuration_.nodes[index].machine == kNoMachine || !is_selected(configuration_.get_spec(plan_.setup, index)))
       continue;
     if (configuration_.find_move_to(index) != nullptr) continue;  // Its source still has the sessions.
-    if (slowest == &kNone || get_node(index).progress < slowest->progress) slowest = &get_node(index);
+    const NodeProgress& node = get_node(index);
+    const Timestamp start_time = find_first_start_time(plan_, configuration_.get_spec(plan_.setup, index));
+    if (start_time > 0 && node.tape_time == 0 && !node.health.is_done) {
+      if (start_time < next_starter.first) next_starter = {start_time, &node};
+    } else if (slowest == &kNone || node.progress < slowest->progress) {
+      slowest = &node;
+    }
   }
-  return *slowest;
+  const bool is_starter_due = slowest == &kNone || slowest->health.is_done || slowest->tape_time >= next_starter.first;
+  return next_starter.second != nullptr && is_starter_due ? *next_starter.second : *slowest;
 }
 
 const NodeProgress& RunTracker::find_slowest_live_node() const { return find_slowest_node(has_live_sessions); }

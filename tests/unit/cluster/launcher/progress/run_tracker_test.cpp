@@ -94,6 +94,27 @@ TEST(RunTrackerTest, ProgressIgnoresTheFollowerOfAHandover) {
   EXPECT_EQ(status.progress, 0.4);
 }
 
+TEST(RunTrackerTest, ProgressIgnoresALateStarterUntilTheOthersPassItsStartTime) {
+  LaunchPlan plan;
+  plan.setup.machines.emplace_back();
+  plan.agents.emplace_back();
+  plan.cluster.record.spec.strategies.emplace_back().live.strategy.start_time = 100;
+  plan.setup.topology.assign(2, {.role = Role::kHost, .path = SessionPath::kLive, .holds_window = true});
+  plan.setup.topology[1].sessions.push_back({SessionPath::kLive, 0});
+  Configuration configuration{.machines = {{}}};
+  configuration.nodes.assign(2, {.machine = 0, .ports = NodePorts{}});
+  RunTracker tracker(plan, configuration);
+  MachineProgress progress{.nodes = {{.progress = 0.2}, {.health = {.index = 1}, .slowest_strategy = "late"}}};
+  RunStatus status{.elapsed_seconds = 1};
+  for (const Timestamp time : {99, 100}) {
+    progress.nodes[0].tape_time = time;
+    tracker.add_progress(0, progress, kSecond);
+    tracker.update_status(status);
+    EXPECT_EQ(status.progress, 0.2);
+    EXPECT_EQ(status.slowest_strategy, time < 100 ? "" : "late");
+  }
+}
+
 TEST(RunTrackerTest, MeasuresAStallAfterTheFirstPosition) {
   EXPECT_EQ(measure_longest_stall_ms({{1, 0}, {5, 30}}), 4000U);
 }
