@@ -27,6 +27,12 @@ on every core, so runs that each use the whole cluster can gain at most a factor
 
 **The question for separate machines:** what share of the time in turn does `bench/sweep.py --scale 0.05` take on 131 of them? Namespaces share their cores, so they cannot show it.
 
+One sweep of 5 days by 4 seeds at 73d36e1c, with seed 8104 and correct verdicts, took **800 s**. Three of its runs alone took 63.4, 70.7 and 64.1 s, which extrapolates to 1,321 s in turn. That is **0.61, against the target of a third**.
+The undivided sweep was not timed, so the gain of dividing is not known.
+
+**Wrong guess: that a run on 26 machines would be limited by its CPU time.** The first five took 133 to 234 s, and the others, on 8 machines each, 280 to 447 s. In one of the first, the nodes had used about 1,000 CPU seconds
+after 111 s, but a commit took 5.9 ms on saturated machines while others waited. Only five runs could start in the first 130 s, and the last run had the cluster to itself.
+
 ## Not mixing inputs
 
 The first design skipped finished runs, which would have shown old results after an edit of a strategy. Each run's command is now repeated, and a refused run's summary is not read. Runs that have not
@@ -34,5 +40,5 @@ started cannot refuse anything, so the sweep keeps a copy of the spec, and count
 
 ## Not built or measured
 
-- The target of a third of the time in turn, on about 130 machines.
-- Runs do not share a machine's memory budget.
+- Later seeds could start when the feed is journalled, after 20 s.
+- Runs could overlap on more machines each, so that their busy sessions keep short commits.
