@@ -14,6 +14,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [order-loop](decisions/order-loop.md) | Who saves the venue's state? | Only the worker | Two serial commits are 35% slower |
 | [overlapped-commit](decisions/overlapped-commit.md) | Must a commit follow the exchange? | No, a saved forecast overlaps them. **Partly superseded** by [compact-records](decisions/compact-records.md) | Before: 325 + 877 us |
 | [predicted-orders](decisions/predicted-orders.md) | Can a session avoid a commit per step? | Yes, with predicted orders | Before: 40 minutes for 5 M steps |
+| [predicted-nights](decisions/predicted-nights.md) | What limits a full night with predictors? | The books of the widest strategies, which now reserve machines | Before: 45 s for 5% |
 | [step-cost](decisions/step-cost.md) | Can steps be fewer? | Longer forecasts | 3.9% fewer |
 | [private-overlays](decisions/private-overlays.md) | How do sessions share a book? | An immutable book with overlays | 430-440 ns per exchange |
 | [multi-version-book](decisions/multi-version-book.md) | How is a past book read? | An indexed image per slice | 91-124 ns against 888-934 |

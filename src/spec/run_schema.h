@@ -31,7 +31,8 @@ template <> struct Schema<ClusterShape> : StructSchema<Positional{10},
     Field<17, &ClusterShape::sim_hosts>,
     Field<18, &ClusterShape::publishers>,
     Field<19, &ClusterShape::idle_publishers>,
-    Field<20, &ClusterShape::batch_size>> {};
+    Field<20, &ClusterShape::batch_size>,
+    Field<21, &ClusterShape::busy_publishers>> {};
 
 template <> struct Schema<PacketFaultRates> : StructSchema<Positional{5},
     Field<1, &PacketFaultRates::loss>,

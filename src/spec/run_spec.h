@@ -31,10 +31,11 @@ struct ClusterShape {
 
   // Not in the spec: the planner sets these, and the first two only when the run is created.
   std::vector<GroupAssignment> journal_assignments;
-  std::uint32_t home_groups = 0;      // The last journal groups. Each stores the sessions of its own machines.
-  std::uint32_t sim_hosts = 0;        // Also of `replay`. With 0, `hosts` applies; otherwise only to `live`.
-  std::uint32_t publishers = 0;       // If it is less than the number of `live` hosts, that applies.
-  std::uint32_t idle_publishers = 0;  // The last publishers. Their machines have no `live` or `sim` host.
+  std::uint32_t home_groups = 0;               // The last journal groups. Each stores the sessions of its own machines.
+  std::uint32_t sim_hosts = 0;                 // Also of `replay`. With 0, `hosts` applies; otherwise only to `live`.
+  std::uint32_t publishers = 0;                // If it is less than the number of `live` hosts, that applies.
+  std::uint32_t idle_publishers = 0;           // The last publishers. Their machines have no `live` or `sim` host.
+  std::vector<std::uint32_t> busy_publishers;  // Sorted. The run waits for their machines, so they forward no slices.
 
   std::uint32_t count_shared_groups() const { return journal_groups - home_groups; }
   StreamGroups get_stream_groups() const { return {journal_groups, journal_assignments, home_groups}; }

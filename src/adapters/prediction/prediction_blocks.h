@@ -43,8 +43,9 @@ class PredictionSource {
  public:
   virtual ~PredictionSource() = default;
 
-  // Whether the source should now continue the session, whose venue is in slice `index`. start_source must follow.
-  virtual bool is_start_due(SliceIndex /*index*/) { return false; }
+  // Whether the source should now continue the session, whose venue is in slice `index` and which has received
+  // input_count inputs. start_source must follow.
+  virtual bool is_start_due(SliceIndex /*index*/, std::uint64_t /*input_count*/) { return false; }
   // The blocks will have the outputs that follow the first record_count records of the session's stream.
   virtual void start_source(std::uint64_t /*record_count*/) {}
   // Returns false while the session, whose venue is in slice `index`, is to run without prediction.

@@ -14,7 +14,9 @@ class PredictionReader {
   PredictionReader(const SessionConfig& config, SliceSource& slices, std::unique_ptr<PredictionSource> source,
                    std::size_t max_count = 4096);
 
-  bool is_start_due(SliceIndex venue_slice) { return source_ && source_->is_start_due(venue_slice); }
+  bool is_start_due(SliceIndex venue_slice, std::uint64_t input_count) {
+    return source_ && source_->is_start_due(venue_slice, input_count);
+  }
   // The session's stream has record_count committed records, which hold order_count orders.
   void start_source(std::uint64_t record_count, std::uint64_t order_count) {
     dropped_order_count_ = order_count;

@@ -98,7 +98,8 @@ bool VenueClient::begin_prediction() {
 }
 
 bool VenueClient::is_predictor_due() const {
-  return prediction_reader_ && prediction_reader_->is_start_due(log_.get_checkpoint().slice_index);
+  return prediction_reader_ &&
+         prediction_reader_->is_start_due(log_.get_checkpoint().slice_index, session_->get_queue().get_input_count());
 }
 
 void VenueClient::start_predictor() {

@@ -124,7 +124,8 @@ struct OpenRelay {
 struct Heartbeat {
   // Replies only.
   std::uint32_t core_count = 0;
-  double load = 0;  // The planned load of all running launches.
+  double load = 0;          // The planned load of all running launches.
+  Duration probe_time = 0;  // See MachineLoad. A watcher gets 0.
 };
 
 // A request that goes to many machines, so that it is encoded and compressed only once.

@@ -76,7 +76,8 @@ void LaunchServer::handle_request(ChannelId id, const AgentRequest& request) {
 }
 
 void LaunchServer::handle_heartbeat(ChannelId id) {
-  send_reply(id, Heartbeat{core_count_, sum_placed_work(std::nullopt).planned_load});
+  send_reply(id, Heartbeat{core_count_, sum_placed_work(std::nullopt).planned_load,
+                           watchers_.contains(id) ? 0 : get_platform().measure_probe_time()});
   if (!watchers_.contains(id)) return;
   watchers_.at(id).heartbeat_time = get_monotonic_time();
   if (JoinedLaunch* launch = find_launch(watchers_.at(id).run_id)) launch->send_progress_if_nearly_due();

@@ -120,6 +120,7 @@ class LinuxPlatform final : public Platform {
   }
   MachineUsage read_usage() override { return read_machine_usage(); }
   std::uint32_t count_cores() override { return get_core_count(); }
+  Duration measure_probe_time() override { return lomond::measure_probe_time(); }
   bool is_file_readable(const Path& path) override { return access(path.c_str(), R_OK) == 0; }
   std::uint64_t draw_random_bits() override { return hash_bytes(generate_key()); }
 };

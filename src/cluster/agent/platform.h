@@ -60,6 +60,7 @@ class Platform {
                                                         std::function<Duration()> read_own_cpu_time) = 0;
   virtual MachineUsage read_usage() = 0;
   virtual std::uint32_t count_cores() = 0;
+  virtual Duration measure_probe_time() = 0;
   virtual bool is_file_readable(const Path& path) = 0;
   virtual std::uint64_t draw_random_bits() = 0;
 };

@@ -151,6 +151,7 @@ void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_
         if (const auto* heartbeat = std::get_if<Heartbeat>(&reply)) {
           machines[machine].core_count = heartbeat->core_count;
           machines[machine].other_load = heartbeat->load;
+          machines[machine].probe_time = heartbeat->probe_time;
         }
         machines[machine].is_absent = false;
         min_core_count = std::min(machines[machine].core_count, min_core_count.value_or(UINT32_MAX));

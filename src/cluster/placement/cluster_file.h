@@ -19,8 +19,9 @@ struct MachineSpec {
 
   // As the machine reports them; see fetch_core_counts.
   std::uint32_t core_count = 1;
-  double other_load = 0;   // Of the other runs' nodes.
-  bool is_absent = false;  // It did not answer fetch_core_counts.
+  double other_load = 0;    // Of the other runs' nodes.
+  Duration probe_time = 0;  // See MachineLoad.
+  bool is_absent = false;   // It did not answer fetch_core_counts.
   // Machines with the same one count as one; see resolve_shared_addresses.
   std::optional<std::uint32_t> shared_address;
 

@@ -4,6 +4,8 @@
 #include <set>
 
 #include "cluster/placement/session_packer.h"
+#include "cluster/placement/wide_strategies.h"
+#include "feed/distribution/slice_tree.h"
 
 namespace lomond {
 namespace {
@@ -70,7 +72,7 @@ class LayoutPlanner {
         kind_(kind),
         requested_shape_(spec.cluster),
         machines_(cluster.machines),
-        model_(spec.strategies, profile),
+        model_(spec.strategies, profile, spec.cluster.has_predictors),
         stored_replica_machines_(replica_machines) {}
 
   NodePlan plan_nodes() {
@@ -101,10 +103,12 @@ class LayoutPlanner {
     update_topology();
     place_nodes_before(get_node_index(shape_, Role::kEngine, 0), shape_.count_shared_groups());
     place_hosts();
+    place_wide_strategies();
     std::vector<NodeIndex> engines(shape_.engines);
     std::iota(engines.begin(), engines.end(), get_node_index(shape_, Role::kEngine, 0));
     place_selected_nodes(engines);
-    if (requested_shape_.hosts == 0 && requested_shape_.gateways == 0) spread_wide_strategies();
+    if (requested_shape_.hosts == 0 && requested_shape_.gateways == 0 && !shape_.has_predictors)
+      spread_wide_strategies();
     plan_publishers();
     plan_journal_groups();
     update_topology();
@@ -118,6 +122,8 @@ class LayoutPlanner {
     const std::size_t free_count =
         kMaxNodeCount - std::min(get_node_index(shape_, Role::kHost, 0), kMaxNodeCount - 2 * kGroupSize);
     machines.resize(std::clamp<std::size_t>(free_count / kNodesPerHostMachine, 1, machines.size()));
+    if (shape_.has_predictors && requested_shape_.gateways == 0)
+      wide_strategies_ = reserve_wide_machines(model_, machines_, machines);
     // The services' loads depend on the sessions, but not on their hosts.
     update_topology();
     place_nodes_before(get_node_index(shape_, Role::kEngine, 0), shape_.count_shared_groups());
@@ -129,6 +135,11 @@ class LayoutPlanner {
     }
     SessionPacker packer(model_, capacities);
     restrict_stored_sessions(machines, packer);
+    const auto find_bin = [&](MachineIndex machine) { return std::ranges::find(machines, machine) - machines.begin(); };
+    for (const WideStrategy& strategy : wide_strategies_) {
+      packer.require_bin({SessionPath::kLive, strategy.strategy_index}, find_bin(strategy.live_machine));
+      packer.require_bin({SessionPath::kSim, strategy.strategy_index}, find_bin(strategy.sim_machine));
+    }
     const SessionPacker::Result bins = packer.pack_sessions();
     for (const SessionPath path : {SessionPath::kLive, SessionPath::kSim}) {
       for (const std::uint32_t bin : set_host_indices(path, bins[static_cast<std::size_t>(path)]))
@@ -193,8 +204,19 @@ class LayoutPlanner {
     place_selected_nodes(separate_replays);
   }
 
+  // The packer has placed their `live` and `sim` hosts.
+  void place_wide_strategies() {
+    for (const WideStrategy& strategy : wide_strategies_) {
+      const NodeIndex live_index = get_host_index(spec_, {SessionPath::kLive, strategy.strategy_index});
+      const NodeIndex replay_index = get_host_index(spec_, {SessionPath::kReplay, strategy.strategy_index});
+      layout_.placement[get_node_index(shape_, Role::kGateway, live_index)] = strategy.gateway_machine;
+      layout_.placement[get_node_index(shape_, Role::kHost, shape_.hosts + shape_.sim_hosts + replay_index)] =
+          strategy.replay_machine;
+    }
+  }
+
   // A gateway's copy and a strategy's replays are each two fifths of their one-core machine's work for a wide strategy.
-  // They go to machines without a session. With predictors, which end the waits for commits, any other machine will do.
+  // They go to machines without a session.
   void spread_wide_strategies() {
     const std::vector<double> loads = sum_loads(layout_.topology, layout_.placement, machines_.size());
     const auto is_wide = [this](const NodeSpec& host) {
@@ -209,7 +231,7 @@ class LayoutPlanner {
       if (node.role == Role::kSequencer) is_taken[layout_.placement[index]] = true;
       if (node.role != Role::kHost) continue;
       const MachineIndex machine = layout_.placement[index];
-      if (is_wide(node) || !shape_.has_predictors) is_taken[machine] = true;
+      is_taken[machine] = true;
       if (!is_wide(node) || machines_[machine].core_count > 1) continue;
       if (node.path == SessionPath::kLive)
         parts.push_back(get_node_index(shape_, Role::kGateway, node.gateway_indices.front()));
@@ -240,7 +262,8 @@ class LayoutPlanner {
       const NodeSpec& node = layout_.topology[index];
       const bool is_separate_gateway = node.role == Role::kGateway && layout_.placement[index] != kNoMachine;
       if (node.role != Role::kHost && node.role != Role::kEngine && !is_separate_gateway) continue;
-      const SessionPath path = node.role == Role::kHost ? node.path : SessionPath::kReplay;
+      SessionPath path = node.role == Role::kHost ? node.path : SessionPath::kReplay;
+      if (path == SessionPath::kReplay && is_reserved(layout_.placement[index])) path = SessionPath::kSim;
       if (machines_[layout_.placement[index]].has_role(Role::kPublisher))
         readers[static_cast<std::size_t>(path)].insert(layout_.placement[index]);
     }
@@ -255,6 +278,25 @@ class LayoutPlanner {
     };
     add_publishers(readers[static_cast<std::size_t>(SessionPath::kSim)]);
     shape_.idle_publishers = add_publishers(readers.back());
+    list_busy_publishers();
+  }
+
+  bool is_reserved(MachineIndex machine) const {
+    return std::ranges::any_of(wide_strategies_, [&](const WideStrategy& strategy) {
+      return machine == strategy.live_machine || machine == strategy.sim_machine ||
+             machine == strategy.replay_machine || machine == strategy.gateway_machine;
+    });
+  }
+
+  void list_busy_publishers() {
+    shape_.busy_publishers.clear();
+    for (std::uint32_t index = 0; index < shape_.publishers; ++index) {
+      if (is_reserved(index < shape_.hosts ? layout_.placement[get_node_index(shape_, Role::kHost, index)]
+                                           : planned_machines_.at({Role::kPublisher, index})))
+        shape_.busy_publishers.push_back(index);
+    }
+    if ((shape_.publishers - shape_.busy_publishers.size()) * SliceTree::kMaxPublishersPerLeader < shape_.publishers)
+      shape_.busy_publishers.clear();
   }
 
   void plan_journal_groups() {
@@ -373,10 +415,11 @@ class LayoutPlanner {
   ClusterShape& shape_;
   const RunKind kind_;
   const ClusterShape requested_shape_;
-  const std::vector<MachineSpec>& machines_;
+  std::vector<MachineSpec> machines_;
   const LoadModel model_;
   const std::vector<MachineIndex>& stored_replica_machines_;
   std::vector<MachineIndex> host_machines_;  // Of the `live` and `sim` hosts, unless the spec gives their count.
+  std::vector<WideStrategy> wide_strategies_;
   // By role and role index, which a change of the shape does not alter.
   std::map<std::pair<Role, std::uint32_t>, MachineIndex> planned_machines_;
   NodePlan layout_;

@@ -14,17 +14,21 @@ namespace {
 
 constexpr std::uint64_t kProfileMessageCount = 2'000'000;
 
-// By path, for a strategy with the mean step count. `live` includes its gateway.
-constexpr std::array kWorkerStepLoads{330.0, 200.0, 50.0};
-constexpr double kEngineStepLoad = 15;
-constexpr double kReplicaStepLoad = 40;  // For one session.
-// For each multiple of the mean step count, beyond the first, that a host's busiest session has.
-constexpr double kHeadroomLoad = 600;
+constexpr LoadConstants kDefaultLoads{.worker_step = {330, 200, 50},
+                                      .engine_step = 15,
+                                      .replica_step = 40,
+                                      .headroom = 600,
+                                      .delivery = {40, 40, 40},
+                                      .books = {350, 300, 50}};
+// The feed is then most of the work, so `live` includes its gateway's books, and `sim` the replays on its machine.
+constexpr LoadConstants kPredictedLoads{.worker_step = {14, 12, 4},
+                                        .engine_step = 0.5,
+                                        .replica_step = 1,
+                                        .delivery = {80, 160, 100},
+                                        .books = {600, 350, 50}};
 // The processes and commits that a strategy without orders needs, as a share of the mean.
 constexpr double kMinStepFactor = 0.05;
-// Per message that the node handles. A `replay` host normally copies its books.
-constexpr double kDeliveryLoad = 40;
-constexpr std::array kHostBookLoads{350.0, 300.0, 50.0};
+// Per message that the node handles.
 constexpr double kPublisherFeedLoad = 100;
 constexpr double kEngineBookLoad = 300;
 constexpr double kReplicaFeedLoad = 100;
@@ -82,7 +86,8 @@ TapeProfile read_tape_profile(const Path& tape_path) {
   return profile;
 }
 
-LoadModel::LoadModel(std::span<const StrategySpec> strategies, const TapeProfile& profile) {
+LoadModel::LoadModel(std::span<const StrategySpec> strategies, const TapeProfile& profile, bool has_predictors)
+    : constants_(has_predictors ? kPredictedLoads : kDefaultLoads) {
   for (const auto& [symbol, activity] : profile) partition_shares_[activity.partition] += activity.message_share;
   const std::vector<double> step_factors = estimate_step_factors(strategies);
   std::map<std::uint64_t, std::uint32_t> family_indices;
@@ -109,16 +114,19 @@ LoadModel::LoadModel(std::span<const StrategySpec> strategies, const TapeProfile
 AddedLoad LoadModel::estimate_added_load(SessionAssignment session, const HostContent& host) const {
   const StrategyDemand& demand = demands_[session.strategy_index];
   const auto path_index = static_cast<std::size_t>(session.path);
-  AddedLoad load{kWorkerStepLoads.at(path_index) * demand.step_factor + kDeliveryLoad * demand.message_share};
-  load.books = kHostBookLoads[path_index] * sum_added_shares(session.strategy_index, host.partitions);
+  AddedLoad load{constants_.worker_step.at(path_index) * demand.step_factor +
+                 constants_.delivery[path_index] * demand.message_share};
+  load.books = constants_.books[path_index] * sum_added_shares(session.strategy_index, host.partitions);
   if (has_dependent_steps(session.path))
-    load.headroom = kHeadroomLoad * std::max(0.0, demand.step_factor - host.max_step_factor);
+    load.headroom = constants_.headroom * std::max(0.0, demand.step_factor - host.max_step_factor);
   return load;
 }
 
 double LoadModel::estimate_feed_load(std::uint32_t strategy_index, const PartitionSet& received) const {
   return kPublisherFeedLoad * sum_added_shares(strategy_index, received);
 }
+
+double LoadModel::estimate_service_load() { return kEngineBookLoad + kGroupSize * kReplicaFeedLoad; }
 
 double LoadModel::sum_added_shares(std::uint32_t strategy_index, const PartitionSet& present) const {
   double share = 0;
@@ -140,7 +148,7 @@ void LoadModel::estimate_loads(const ClusterShape& shape, std::span<NodeSpec> to
     if (node.role == Role::kJournal && node.role_index / kGroupSize < shape.count_shared_groups())
       node.load += kReplicaFeedLoad / shape.count_shared_groups();
     if (node.role == Role::kEngine)
-      node.load += (kEngineBookLoad + kEngineStepLoad * get_strategy_count()) / shape.engines;
+      node.load += (kEngineBookLoad + constants_.engine_step * get_strategy_count()) / shape.engines;
     HostContent content;
     for (const SessionAssignment session : node.sessions) {
       if (session.path != node.path) continue;
@@ -156,7 +164,7 @@ void LoadModel::add_stream_loads(const RunSpec& spec, std::span<NodeSpec> topolo
     for (const SessionPath path : {SessionPath::kLive, SessionPath::kSim}) {
       for (NodeSpec& replica :
            topology.subspan(kGroupSize * groups.find_group(get_stream(spec, {path, index})), kGroupSize))
-        replica.load += kReplicaStepLoad * get_step_factor(index);
+        replica.load += constants_.replica_step * get_step_factor(index);
     }
   }
 }

@@ -34,9 +34,21 @@ struct AddedLoad {
   double get_total() const { return session + books + headroom; }
 };
 
+// The loads that depend on whether steps wait for commits. Arrays are by path.
+struct LoadConstants {
+  std::array<double, 3> worker_step;  // For a strategy with the mean step count. `live` includes its gateway.
+  double engine_step = 0;
+  double replica_step = 0;  // For one session.
+  // For each multiple of the mean step count, beyond the first, that a host's busiest session has.
+  double headroom = 0;
+  // Per message that the node handles. A `replay` host normally copies its books.
+  std::array<double, 3> delivery;
+  std::array<double, 3> books;
+};
+
 class LoadModel {
  public:
-  LoadModel(std::span<const StrategySpec> strategies, const TapeProfile& profile);
+  LoadModel(std::span<const StrategySpec> strategies, const TapeProfile& profile, bool has_predictors = false);
 
   std::uint32_t get_strategy_count() const { return demands_.size(); }
   // Returns the strategy's expected step count, divided by the mean.
@@ -50,6 +62,8 @@ class LoadModel {
   AddedLoad estimate_added_load(SessionAssignment session, const HostContent& host) const;
   // Returns the load of receiving the partitions of the strategy that a machine lacks.
   double estimate_feed_load(std::uint32_t strategy_index, const PartitionSet& received) const;
+  // Of the engines and the replicas of the feed.
+  static double estimate_service_load();
   void add_session(SessionAssignment session, HostContent& host) const;
   // Sets each node's `load`, except for the sessions' streams.
   void estimate_loads(const ClusterShape& shape, std::span<NodeSpec> topology) const;
@@ -66,6 +80,7 @@ class LoadModel {
 
   double sum_added_shares(std::uint32_t strategy_index, const PartitionSet& present) const;
 
+  LoadConstants constants_;
   std::array<double, kPartitionCount> partition_shares_{};
   std::vector<StrategyDemand> demands_;
 };

@@ -22,6 +22,7 @@ class SessionPacker {
 
   // After such calls, the session takes one of their bins.
   void allow_bin(SessionAssignment session, std::uint32_t bin_index) { allowed_bins_[session].insert(bin_index); }
+  void require_bin(SessionAssignment session, std::uint32_t bin_index) { allowed_bins_[session] = {bin_index}; }
   // A bin can remain empty.
   Result pack_sessions();
   // Returns one bin for both paths of each strategy. Requires at least as many strategies as bins, and fills each.

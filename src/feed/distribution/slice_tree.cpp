@@ -1,5 +1,7 @@
 #include "feed/distribution/slice_tree.h"
 
+#include <algorithm>
+
 namespace lomond {
 
 std::optional<PublisherIndex> find_manifest_parent(PublisherCounts counts, PublisherIndex publisher) {
@@ -14,6 +16,7 @@ SliceTree::SliceTree(PublisherCounts counts, SliceIndex slice_index)
       group_count_((publisher_count_ + counts.max_group_size - 1) / counts.max_group_size),
       first_leader_(
           counts.idle_count * kMaxPublishersPerLeader >= publisher_count_ ? publisher_count_ - counts.idle_count : 0),
+      busy_indices_(counts.busy_indices),
       slice_index_(slice_index) {}
 
 // The planner gives the widest subscriptions to the first hosts, so consecutive publishers are in different groups.
@@ -21,7 +24,14 @@ PublisherIndex SliceTree::get_leader(std::uint32_t group) const {
   const PublisherIndex first_member =
       first_leader_ + (group + group_count_ - first_leader_ % group_count_) % group_count_;
   const std::uint32_t member_count = (publisher_count_ - first_member + group_count_ - 1) / group_count_;
-  return first_member + group_count_ * static_cast<std::uint32_t>(slice_index_ % member_count);
+  const auto is_member = [&](PublisherIndex index) { return index >= first_member && index % group_count_ == group; };
+  const std::uint32_t candidate_count = member_count - std::ranges::count_if(busy_indices_, is_member);
+  if (candidate_count == 0) return first_member + group_count_ * (slice_index_ % member_count);
+  PublisherIndex leader = first_member + group_count_ * (slice_index_ % candidate_count);
+  for (const PublisherIndex index : busy_indices_) {
+    if (index <= leader && is_member(index)) leader += group_count_;
+  }
+  return leader;
 }
 
 std::optional<PublisherIndex> SliceTree::find_parent(PublisherIndex publisher) const {

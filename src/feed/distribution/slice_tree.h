@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "book/slice.h"
 
@@ -15,6 +16,7 @@ struct PublisherCounts {
   // Each group receives a whole copy of the feed, and its members hold that for the slowest host. The size bounds a
   // publisher's connections and a leader's burst.
   std::uint32_t max_group_size = 128;
+  std::span<const PublisherIndex> busy_indices;  // Sorted. They lead only a group that has no other candidate.
 };
 
 // Returns the publisher from which `publisher` gets the manifests, or nullopt if it reads the journal.
@@ -40,6 +42,7 @@ class SliceTree {
   std::uint32_t publisher_count_;
   std::uint32_t group_count_;
   PublisherIndex first_leader_;  // No earlier publisher ever leads.
+  std::span<const PublisherIndex> busy_indices_;
   SliceIndex slice_index_;
 };
 

@@ -39,6 +39,8 @@ constexpr int kSocketCompressionLevel = -20;  // Nothing stores these blocks.
 
 // A predicted session still commits twice in each slice, so one with few more gains nothing for a second backtest.
 constexpr std::uint64_t kMinCommitsPerSlice = 4;
+// A predictor delivers the inputs again. So many take about half as long as a commit between machines.
+constexpr std::uint64_t kMaxInputsPerCommit = 16'384;
 constexpr std::uint64_t kStartCommitAllowance = 16;
 // In a run of so few strategies, each can set the pace.
 constexpr std::size_t kMaxSmallRunSize = 8;
@@ -182,12 +184,16 @@ class Predictor final : public PredictionSource {
     });
   }
 
-  bool is_start_due(SliceIndex index) override {
+  bool is_start_due(SliceIndex index, std::uint64_t input_count) override {
     if (is_started_) return false;
-    if (!first_slice_index_) first_slice_index_ = index;
+    if (!first_slice_index_) {
+      first_slice_index_ = index;
+      first_input_count_ = input_count;
+    }
     const std::uint64_t slice_count = index - *first_slice_index_ + 1;
     return is_small_run_ ||
-           commit_count_ - first_commit_count_ > kStartCommitAllowance + kMinCommitsPerSlice * slice_count;
+           commit_count_ - first_commit_count_ > kStartCommitAllowance + kMinCommitsPerSlice * slice_count +
+                                                     (input_count - first_input_count_) / kMaxInputsPerCommit;
   }
 
   void start_source(std::uint64_t record_count) override {
@@ -273,6 +279,7 @@ class Predictor final : public PredictionSource {
   const Counter& commit_count_ = get_counter("dependent_commits");
   std::uint64_t first_commit_count_ = commit_count_;
   std::optional<SliceIndex> first_slice_index_;
+  std::uint64_t first_input_count_ = 0;
   std::jthread thread_;
 };
 

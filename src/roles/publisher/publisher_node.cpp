@@ -13,7 +13,10 @@ void run_publisher_node(NodeContext& context) {
   const ClusterDirectory& directory = context.get_directory();
   const PublisherIndex own_index = context.get_node().role_index;
   const auto get_resolver = [&](PublisherIndex index) { return directory.get_resolver(Role::kPublisher, index); };
-  const PublisherCounts counts{directory.get_publisher_count(), directory.get_shape().idle_publishers};
+  const ClusterShape shape = directory.get_shape();
+  const PublisherCounts counts{.total_count = directory.get_publisher_count(),
+                               .idle_count = shape.idle_publishers,
+                               .busy_indices = shape.busy_publishers};
   const bool is_idle = own_index < counts.total_count && own_index + counts.idle_count >= counts.total_count;
   const MemoryBudget budget = get_memory_budget(directory);
   EventLoop loop;

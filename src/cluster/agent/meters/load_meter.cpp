@@ -10,20 +10,6 @@
 namespace lomond {
 namespace {
 
-// The least of a few attempts omits interrupts and a core's wake-up.
-Duration measure_probe_time() {
-  constexpr int kAttemptCount = 4;
-  constexpr int kIterationCount = 20'000;
-  Duration min_time = kNever;
-  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
-    const Timestamp start_time = get_thread_cpu_time();
-    volatile std::uint64_t state = 1;
-    for (int iteration = 0; iteration < kIterationCount; ++iteration) state = mix_bits(state);
-    min_time = std::min(min_time, get_thread_cpu_time() - start_time);
-  }
-  return std::max<Duration>(min_time, 1);
-}
-
 double read_packet_count() {
   constexpr double kBytesPerPacketCost = 4096;  // Copying this much costs about as much as handling a packet.
   std::ifstream interfaces("/proc/net/dev");
@@ -51,6 +37,20 @@ std::uint64_t read_status_size(const Path& process_directory, std::string_view k
 Path get_process_directory(int pid) { return fmt::format("/proc/{}", pid); }
 
 }  // namespace
+
+// The least of a few attempts omits interrupts and a core's wake-up.
+Duration measure_probe_time() {
+  constexpr int kAttemptCount = 4;
+  constexpr int kIterationCount = 20'000;
+  Duration min_time = kNever;
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    const Timestamp start_time = get_thread_cpu_time();
+    volatile std::uint64_t state = 1;
+    for (int iteration = 0; iteration < kIterationCount; ++iteration) state = mix_bits(state);
+    min_time = std::min(min_time, get_thread_cpu_time() - start_time);
+  }
+  return std::max<Duration>(min_time, 1);
+}
 
 std::uint64_t read_process_tree_memory(int pid) {
   std::uint64_t size = read_status_size(get_process_directory(pid), "RssShmem:");

@@ -8,6 +8,8 @@
 
 namespace lomond {
 
+// Returns MachineLoad::probe_time.
+Duration measure_probe_time();
 // Returns the resident bytes that the process and its descendants cannot drop. They all map its shared memory.
 std::uint64_t read_process_tree_memory(int pid);
 

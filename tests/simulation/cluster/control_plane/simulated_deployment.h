@@ -81,6 +81,7 @@ class SimulatedDeployment final : Platform {
   std::unique_ptr<MachineMonitor> start_monitor(EventLoop& loop, std::function<Duration()> read_own_cpu_time) override;
   MachineUsage read_usage() override { return {}; }
   std::uint32_t count_cores() override { return 1; }
+  Duration measure_probe_time() override { return 1; }
   bool is_file_readable(const Path&) override { return true; }
   std::uint64_t draw_random_bits() override { return network.random.draw_bits(); }
 

@@ -271,6 +271,41 @@ TEST_F(WideStrategyTest, SharesMachinesWithOtherSessionsOnlyWithPredictors) {
   EXPECT_EQ(plan_strategy(0.6, 6).size(), 4U);
 }
 
+TEST_F(WideStrategyTest, HasTheFastestMachinesToItselfWithPredictors) {
+  use_machines_without_roles(20);
+  for (MachineIndex index = 0; index < 20; ++index) cluster.machines[index].probe_time = index % 5 == 3 ? 60 : 80;
+  spec.cluster.has_predictors = true;
+  add_instrument(0.6, 1);
+  add_instrument(0.01, 40);
+  plan_nodes();
+  std::map<MachineIndex, std::vector<std::string>> nodes;
+  std::vector<std::uint32_t> publishers;
+  for (NodeIndex index = 0; index < layout.topology.size(); ++index) {
+    const NodeSpec& node = layout.topology[index];
+    if (layout.placement[index] % 5 != 3 || node.role == Role::kJournal) continue;
+    if (node.role == Role::kPublisher) {
+      publishers.push_back(node.role_index);
+      continue;
+    }
+    std::vector<std::string>& names = nodes[layout.placement[index]];
+    if (node.sessions.empty()) names.emplace_back(get_name(node.role));
+    for (const SessionAssignment session : node.sessions) names.push_back(get_stream(spec, session));
+  }
+  const decltype(nodes) expected{{3, {"live/000"}},
+                                 {8, {"sim/000"}},
+                                 {13, {"replay/000", "replay-sim/000", "audit-sim/000", "audit-live/000"}},
+                                 {18, {"gateway"}}};
+  EXPECT_EQ(nodes, expected);
+  EXPECT_EQ(publishers.size(), 4U);
+  EXPECT_EQ(spec.cluster.busy_publishers, publishers);
+}
+
+TEST_F(WideStrategyTest, ReservesNoMachinesThatTheOthersNeedMore) {
+  spec.cluster.has_predictors = true;
+  plan_strategy(0.6, 200);
+  EXPECT_TRUE(spec.cluster.busy_publishers.empty());
+}
+
 TEST_F(LayoutPlannerTest, KeepsExplicitCounts) {
   add_workers(2);
   add_instrument(1, 6);

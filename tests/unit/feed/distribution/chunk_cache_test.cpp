@@ -85,6 +85,17 @@ TEST(ChunkCacheTest, WaitsLongerForAParentThatIsAlive) {
   EXPECT_EQ(measure_fallback_time(kNever), kParentPrefetchTimeout);
 }
 
+TEST(SliceTreeTest, BusyPublishersLeadOnlyAGroupWithoutOthers) {
+  const std::vector<PublisherIndex> busy_indices{0, 1, 3, 4, 5, 7};
+  const PublisherCounts counts{.total_count = 9, .max_group_size = 5, .busy_indices = busy_indices};
+  std::vector<int> slice_counts(counts.total_count);
+  for (SliceIndex slice = 0; slice < 12; ++slice) {
+    for (PublisherIndex index = 0; index < counts.total_count; ++index)
+      slice_counts[index] += SliceTree(counts, slice).has_children(index) ? 1 : 0;
+  }
+  EXPECT_EQ(slice_counts, (std::vector{0, 3, 4, 3, 0, 3, 4, 3, 4}));
+}
+
 TEST(ChunkCacheTest, PeersOfAPublisherDoNotGrowWithTheCluster) {
   for (const std::uint32_t count : {131U, 1'000U}) {
     const PublisherCounts counts{count};
