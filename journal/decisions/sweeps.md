@@ -33,6 +33,9 @@ The undivided sweep was not timed, so the gain of dividing is not known.
 **Wrong guess: that a run on 26 machines would be limited by its CPU time.** The first five took 133 to 234 s, and the others, on 8 machines each, 280 to 447 s. In one of the first, the nodes had used about 1,000 CPU seconds
 after 111 s, but a commit took 5.9 ms on saturated machines while others waited. Only five runs could start in the first 130 s, and the last run had the cluster to itself.
 
+**The questions for a fifth of those machines:** what does a run cost on 4, 6 and 12 of them, which is about its share if all 20 run at once? And where does the launcher's memory go when it follows a hundred groups?
+On one shared machine, 100 machines as processes lose each other's heartbeats.
+
 ## Not mixing inputs
 
 The first design skipped finished runs, which would have shown old results after an edit of a strategy. Each run's command is now repeated, and a refused run's summary is not read. Runs that have not

@@ -20,6 +20,9 @@ struct JournalAddress {
   bool forwards_bulk_records = false;  // See ClientOptions. It has no effect on a group on one machine.
   // Optional, for a client without writers. After a stop request, each wait throws Error.
   std::stop_token stop_token;
+  // For a client without writers that reads hundreds of streams slowly. It prefetches little, and disconnects from the
+  // groups that it no longer reads, so its memory does not grow with the streams' lengths or moves.
+  bool conserves_memory = false;
 };
 
 }  // namespace lomond

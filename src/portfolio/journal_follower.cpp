@@ -85,7 +85,8 @@ std::unique_ptr<JournalStore> JournalFollower::open_store() {
                          .key = key_,
                          .assignments = shape_.journal_assignments,
                          .home_group_count = shape_.home_groups,
-                         .stop_token = stop_source_.get_token()};
+                         .stop_token = stop_source_.get_token(),
+                         .conserves_memory = true};
   for (std::size_t number = 0; ReplicaResolvers & group : address.replicas) {
     for (EndpointResolver& resolver : group) {
       resolver = [this, index = number++] {

@@ -13,6 +13,7 @@
 #include "cluster/launcher/progress/run_tracker.h"
 #include "cluster/launcher/progress/seal_tracker.h"
 #include "cluster/launcher/progress/status_publisher.h"
+#include "io/process.h"
 
 namespace lomond {
 namespace {
@@ -267,6 +268,7 @@ class Launcher {
     status_.elapsed_seconds = static_cast<double>(now - start_time_ + 1) / kSecond;
     tracker_.update_status(status_);
     RunStatus status = status_;
+    get_counter("peak_memory_kib.launcher") = read_peak_memory_size() >> 10;
     CounterTotals totals = tracker_.sum_counters();
     add_counters(totals, read_counters());
     status.counters = list_counters(totals);

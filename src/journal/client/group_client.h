@@ -35,6 +35,8 @@ struct ClientOptions {
   bool has_shared_disk = false;
   // Each bulk record goes to one replica, which forwards it to its peers. That saves two thirds of the client's bytes.
   bool forwards_bulk_records = false;
+  // In bytes, for each reader. The input buffer of each connection grows to twice the largest reply.
+  std::size_t max_prefetch_size = 512 << 10;
 };
 
 class GroupClient;
@@ -89,6 +91,7 @@ class GroupClient {
   bool is_available(int replica_index) const { return views_[replica_index].has_value(); }
   Timestamp get_last_records_time(int replica_index) const { return last_records_times_[replica_index]; }
   bool has_shared_disk() const { return options_.has_shared_disk; }
+  std::size_t get_max_prefetch_size() const { return options_.max_prefetch_size; }
   Duration get_commit_latency() const { return standby_selector_.get_commit_latency(standby_index_); }
   // Whether the replica is unavailable, or has not flushed all appends that it was sent.
   bool is_awaited(int replica_index) const {

@@ -6,6 +6,8 @@
 namespace lomond::journal {
 namespace {
 
+constexpr std::size_t kSmallPrefetchSize = 32 << 10;
+
 bool is_on_one_machine(const ReplicaResolvers& replicas) {
   return replicas[0]().address == replicas[1]().address && replicas[0]().address == replicas[2]().address;
 }
@@ -14,9 +16,11 @@ bool is_on_one_machine(const ReplicaResolvers& replicas) {
 
 GroupConnection::GroupConnection(EventLoop& loop, const ReplicaResolvers& replicas, const SecretKey& key,
                                  std::size_t group_index, std::optional<int> standby_index,
-                                 std::function<bool(std::size_t)> is_local, bool forwards_bulk_records)
+                                 std::function<bool(std::size_t)> is_local, bool forwards_bulk_records,
+                                 bool conserves_memory)
     : client(*this, hash_bytes(generate_key()),
-             {standby_index, is_on_one_machine(replicas), forwards_bulk_records && !is_on_one_machine(replicas)}),
+             {standby_index, is_on_one_machine(replicas), forwards_bulk_records && !is_on_one_machine(replicas),
+              conserves_memory ? kSmallPrefetchSize : ClientOptions().max_prefetch_size}),
       first_replica_(group_index * kReplicaCount),
       is_local_(std::move(is_local)) {
   for (int index = 0; index < kReplicaCount; ++index) {
@@ -43,8 +47,14 @@ void GroupConnection::update_waits(bool is_blocked) {
 GroupConnection& JournalConnections::get_group(std::size_t group_index) {
   return groups_
       .try_emplace(group_index, loop_, address_.replicas.at(group_index), address_.key, group_index, standby_index_,
-                   address_.is_local, address_.forwards_bulk_records)
+                   address_.is_local, address_.forwards_bulk_records, address_.conserves_memory)
       .first->second;
+}
+
+void JournalConnections::close_unread_groups(std::size_t kept_group_index) {
+  std::erase_if(groups_, [&](const auto& entry) {
+    return entry.first != kept_group_index && entry.second.client.reader_count == 0;
+  });
 }
 
 std::span<const std::size_t> JournalConnections::list_local_groups() {

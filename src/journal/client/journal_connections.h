@@ -13,7 +13,7 @@ class GroupConnection final : public ClientEnvironment {
   // See ClientOptions for standby_index, and JournalAddress for the parameters after it.
   GroupConnection(EventLoop& loop, const ReplicaResolvers& replicas, const SecretKey& key, std::size_t group_index,
                   std::optional<int> standby_index = std::nullopt, std::function<bool(std::size_t)> is_local = {},
-                  bool forwards_bulk_records = false);
+                  bool forwards_bulk_records = false, bool conserves_memory = false);
 
   void send_request(int replica_index, const Request& request) override {
     send_message(channels_[replica_index]->get_channel(), request);
@@ -66,6 +66,9 @@ class JournalConnections final : public GroupRouter {
   EventLoop& get_loop() { return loop_; }
   // Starts connecting on first use.
   GroupConnection& get_group(std::size_t group_index);
+  // Requires a client without writers.
+  void close_unread_groups(std::size_t kept_group_index);
+  bool conserves_memory() const { return address_.conserves_memory; }
   GroupClient& get_client(std::size_t group_index) override { return get_group(group_index).client; }
   std::size_t find_group(const std::string& extent) const override { return stream_groups_.find_group(extent); }
   std::span<const std::size_t> list_local_groups() override;

@@ -34,7 +34,9 @@ class ReplicatedStore final : public JournalStore {
 
   // The requests of a new session then leave at once. One replica is enough to read a committed link.
   GroupClient& connect_group(const std::string& extent) {
-    GroupConnection& group = connections_.get_group(connections_.find_group(extent));
+    const std::size_t group_index = connections_.find_group(extent);
+    if (connections_.conserves_memory()) connections_.close_unread_groups(group_index);
+    GroupConnection& group = connections_.get_group(group_index);
     const Timestamp deadline = get_monotonic_time() + kLinkedTakeoverTimeout;
     while (!group.has_quorum() && get_monotonic_time() < deadline) connections_.run_loop(deadline);
     connections_.end_waits();

@@ -10,7 +10,6 @@ namespace lomond::journal {
 namespace {
 constexpr std::size_t kGroupPrefetchSize = 16 << 20;
 constexpr std::size_t kMinPrefetchSize = 16 << 10;
-constexpr std::size_t kMaxPrefetchSize = 512 << 10;
 // A follower that has caught up expects silence, and each probe costs two requests and two replies.
 constexpr int kPausesPerIdleProbe = 2;
 constexpr int kReaderAgePerPause = 20;
@@ -140,7 +139,8 @@ void StreamReader::settle_takeover() {
 
 void StreamReader::request_records() {
   if (next_index_ == end_index_) return;
-  const std::size_t max_size = std::clamp(kGroupPrefetchSize / group_.reader_count, kMinPrefetchSize, kMaxPrefetchSize);
+  const std::size_t max_size =
+      std::clamp(kGroupPrefetchSize / group_.reader_count, kMinPrefetchSize, group_.get_max_prefetch_size());
   if (buffered_size_ >= max_size || !group_.poll_deadline(pause_end_time_)) return;
   const auto is_reading = [this](const ReplicaProgress& replica) {
     return replica.requested_index == next_index_ && replica.are_records_requested;

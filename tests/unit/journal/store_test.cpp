@@ -292,6 +292,30 @@ TEST_F(ReplicatedJournalTest, SpreadsStreamsOverGroups) {
   EXPECT_LT(verification.stream_count, 10);
 }
 
+TEST_F(ReplicatedJournalTest, ClientThatConservesMemoryDisconnectsFromUnreadGroups) {
+  ReplicaProcesses second_group(path_, 1);
+  JournalAddress address{{replicas_.get_resolvers(), second_group.get_resolvers()}, ReplicaProcesses::kKey};
+  std::array<std::string, 2> streams;  // By group.
+  for (int number = 0; number < 10; ++number)
+    streams.at(StreamGroups{2}.find_group(std::to_string(number))) = std::to_string(number);
+  for (const std::string& stream : streams)
+    write_sealed_stream(*connect_journal(address), stream, kDependent, records_);
+
+  address.conserves_memory = true;
+  const auto store = connect_journal(address);
+  const auto count_descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  expect_stream(*store, streams[0], records_, true);
+  const auto one_group_count = count_descriptors();
+  expect_stream(*store, streams[1], records_, true);
+  EXPECT_EQ(count_descriptors(), one_group_count);
+  const auto open_source = store->open_source(streams[1], 0, kFollow);
+  expect_stream(*store, streams[0], records_, true);
+  EXPECT_EQ(count_descriptors(), one_group_count + 3);
+  for (const auto& record : records_) ASSERT_EQ(to_text(open_source->read_record().value()), to_text(record));
+}
+
 TEST_F(ReplicatedJournalTest, InterleavesManyStreams) {
   std::vector<std::unique_ptr<RecordSink>> sinks;
   std::vector<std::unique_ptr<RecordSource>> sources;
