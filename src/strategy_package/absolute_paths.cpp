@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
+#include "io/seccomp/file_redirector.h"
 #include "strategy_package/elf_library.h"
 #include "strategy_package/search_paths.h"
 
@@ -11,28 +13,33 @@ namespace {
 
 constexpr std::size_t kMaxConfigurationFileSize = 1 << 20;
 
-// The code, the small data files and the parameters.
+// Searches the snapshot's files and the parameters. A large data file would contain a short text by chance.
 class StrategyText {
  public:
-  StrategyText(const BuildArchive& archive, const StrategyConfig& config) {
-    for (const auto& [path, content] : archive.files) {
-      if (is_code_path(path) || is_elf_image(content) || content.size() <= kMaxConfigurationFileSize)
-        texts_.push_back(content);
-    }
-    for (const Parameter& parameter : config.parameters) {
-      if (const auto* text = std::get_if<std::string>(&parameter.value)) texts_.emplace_back(*text);
-    }
-  }
+  StrategyText(const BuildArchive& archive, const StrategyConfig& config) : archive_(archive), config_(config) {}
 
-  bool contains(const std::string& part) {
+  bool contains(const std::string& part, bool searches_large_data = false) {
+    const auto has_part = [&](std::string_view text) { return text.find(part) != text.npos; };
+    const auto is_in_file = [&](const auto& file) {
+      const auto& [path, content] = file;
+      const bool is_large_data = content.size() > kMaxConfigurationFileSize && !is_elf_image(content);
+      return (searches_large_data || !is_large_data || is_code_path(path)) && has_part(content);
+    };
+    const auto is_in_parameter = [&](const Parameter& parameter) {
+      const auto* text = std::get_if<std::string>(&parameter.value);
+      return text != nullptr && has_part(*text);
+    };
     const auto [entry, is_new] = results_.try_emplace(part);
-    if (is_new)
-      entry->second = std::ranges::any_of(texts_, [&](std::string_view text) { return text.find(part) != text.npos; });
+    if (is_new) {
+      entry->second =
+          std::ranges::any_of(config_.parameters, is_in_parameter) || std::ranges::any_of(archive_.files, is_in_file);
+    }
     return entry->second;
   }
 
  private:
-  std::vector<std::string_view> texts_;
+  const BuildArchive& archive_;
+  const StrategyConfig& config_;
   std::map<std::string, bool> results_;
 };
 
@@ -41,7 +48,7 @@ bool can_name_original(const BuildArchive& archive, const Path& path, StrategyTe
   constexpr std::array kEnvironmentNames{"environ", "getenv", "expandvars", "expanduser", "home()", "~/"};
   if (is_code_path(path) && !text.contains(path.filename())) return false;  // Imports find the copy.
   if (!archive.is_location_dependent && archive.working_directory.empty()) return true;
-  return text.contains("/" + path.relative_path().begin()->string()) ||
+  return text.contains("/" + path.relative_path().begin()->string(), true) ||
          std::ranges::any_of(kEnvironmentNames, [&](const char* name) { return text.contains(name); });
 }
 
@@ -50,26 +57,26 @@ bool can_name_original(const BuildArchive& archive, const Path& path, StrategyTe
 void redirect_original_paths(const BuildArchive& archive, const StrategyConfig& config,
                              const PrivateDirectory& directory, const AccessGuard* guard) {
   StrategyText text(archive, config);
-  FileRedirections redirections;
-  bool is_needed = false;
-  const auto add_path = [&](const Path& path) {
-    redirections[path] = directory.get_copy_path(path);
-    is_needed = is_needed || can_name_original(archive, path, text);
-    for (const auto& [link, target] : archive.links) {
-      if (!is_within(path, target)) continue;
-      redirections[link.native() + path.native().substr(target.native().size())] = directory.get_copy_path(path);
-      is_needed = is_needed || can_name_original(archive, is_code_path(path) ? path : link, text);
-    }
-  };
+  FileRedirections redirections{.root = directory.get_root(), .shared_copies = directory.list_shared_data_files()};
+  bool is_needed = !redirections.shared_copies.empty();
   for (const auto& [path, content] : archive.files) {
-    if (path != archive.entry_path && !is_elf_image(content)) add_path(path);
+    if (path == archive.entry_path || is_elf_image(content)) continue;
+    redirections.files.insert(path);
+    is_needed = is_needed || can_name_original(archive, path, text);
+    // An atomic update usually starts at this name.
+    if (const Path temporary_path = Path(path).replace_extension(".tmp"); !has_path(temporary_path))
+      redirections.files.insert(temporary_path);
     if (!content.starts_with("SQLite format 3")) continue;
-    for (const char* suffix : {"-journal", "-shm", "-wal"}) add_path(path.native() + suffix);
+    for (const char* suffix : {"-journal", "-shm", "-wal"}) redirections.files.insert(path.native() + suffix);
   }
-  std::ranges::for_each(archive.listed_directories, add_path);
-  const std::vector<Path> shared_paths = directory.list_shared_data_files();
-  if (is_needed || !shared_paths.empty()) return redirect_files(std::move(redirections), shared_paths, guard);
-  if (guard != nullptr) redirect_files({}, {}, guard);
+  for (const auto& [link, target] : archive.links) {
+    const auto is_data_file = [&](const Path& path) { return is_within(path, target) && !is_code_path(path); };
+    if (archive.has_file_within(target)) redirections.links[link] = target;
+    is_needed = is_needed || (std::ranges::any_of(archive.files | std::views::keys, is_data_file) &&
+                              can_name_original(archive, link, text));
+  }
+  redirections.listed_directories.insert(archive.listed_directories.begin(), archive.listed_directories.end());
+  if (is_needed || guard != nullptr) redirect_files(is_needed ? std::move(redirections) : FileRedirections(), guard);
 }
 
 }  // namespace lomond

@@ -1,7 +1,7 @@
 // Gives a strategy the snapshot's content of the files that it opens by their original absolute paths.
 #pragma once
 
-#include "io/file_observer.h"
+#include "io/seccomp/path_listener.h"
 #include "runtime/stream/session_config.h"
 #include "strategy_package/private_directory.h"
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "io/file_observer.h"
+#include "io/seccomp/file_observer.h"
 
 namespace lomond {
 namespace {

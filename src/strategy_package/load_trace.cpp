@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "io/file_observer.h"
+#include "io/seccomp/file_observer.h"
 #include "strategy_package/installed_packages.h"
 
 namespace lomond {

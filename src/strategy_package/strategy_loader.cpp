@@ -30,7 +30,8 @@ struct LoadOptions {
   int trace_descriptor = -1;              // With `report`.
   std::vector<Path> declared_paths;       // With `report`.
   std::string* package_change = nullptr;  // If it is null, the import of a changed package is an error.
-  const Confinement* confinement = nullptr;
+  const AccessGuard* guard = nullptr;
+  Path guarded_directory;  // With `guard`.
 };
 
 // Ends the process unless the options accept a change, because an importing strategy could catch an exception.
@@ -108,8 +109,8 @@ class ProcessBuild {
     } else if (!is_run_build_ || options.rules.files == 1) {
       return;
     }
-    if (options.confinement != nullptr) {
-      const Path& parent = options.confinement->get_directory();
+    if (options.guard != nullptr) {
+      const Path& parent = options.guarded_directory;
       directory_.emplace(archive_, parent / config.name, get_cache_directory(path));
       setenv("TMPDIR", parent.c_str(), 1);
     } else if (options.process_name.empty()) {
@@ -128,7 +129,7 @@ class ProcessBuild {
         named_library_paths_.push_back(directory_->make_loadable_path(library_path, true));
     }
     if (options.rules.files > 1) enter_directory();
-    if (options.report == nullptr) redirect_original_paths(archive_, config, *directory_, options.confinement);
+    if (options.report == nullptr) redirect_original_paths(archive_, config, *directory_, options.guard);
   }
 
   void enter_directory() const {
@@ -155,7 +156,7 @@ class ProcessBuild {
 
   // The launcher has loaded this build, so the cause is a property of this machine.
   [[noreturn]] void throw_load_error(std::string_view message) const {
-    struct statvfs file_system{};
+    struct statvfs file_system {};
     if (statvfs(entry_path_.c_str(), &file_system) == 0 && (file_system.f_flag & ST_NOEXEC) != 0) {
       throw InfrastructureError("{} is on a file system that is mounted noexec; choose another directory: {}",
                                 entry_path_.parent_path().string(), message);
@@ -296,8 +297,8 @@ std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path
 }
 
 std::unique_ptr<Strategy> load_confined_strategy(const StrategyConfig& config, const Path& builds_directory,
-                                                 const Confinement& confinement) {
-  return create_strategy(config, builds_directory, {.confinement = &confinement});
+                                                 const Path& directory, const AccessGuard& guard) {
+  return create_strategy(config, builds_directory, {.guard = &guard, .guarded_directory = directory});
 }
 
 std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, const Path& builds_directory,

@@ -5,9 +5,9 @@
 
 #include "format/rule_versions.h"
 #include "io/file.h"
+#include "io/seccomp/path_listener.h"
 #include "lomond/strategy.h"
 #include "runtime/stream/session_config.h"
-#include "strategy_package/confinement.h"
 #include "strategy_package/load_trace.h"
 
 namespace lomond {
@@ -22,9 +22,9 @@ namespace lomond {
 std::unique_ptr<Strategy> load_strategy(const StrategyConfig& config, const Path& builds_directory,
                                         std::string_view process_name = {}, std::string_view rejection = {});
 
-// As load_strategy, but the private directory and TMPDIR are those of `confinement`, which must never be destroyed.
+// As load_strategy, but `directory` has the private directory and is TMPDIR. `guard` must never be destroyed.
 std::unique_ptr<Strategy> load_confined_strategy(const StrategyConfig& config, const Path& builds_directory,
-                                                 const Confinement& confinement);
+                                                 const Path& directory, const AccessGuard& guard);
 
 // For the replay of a stored session, whose private directory is temporary. It can still match after an installed
 // package has changed, so an import only stores the message in package_change, which must outlive the strategy.

@@ -32,8 +32,8 @@ class FilePacker {
     if (total_size_ <= kMaxSize) return;
     throw InputError(
         "the distinct files of the strategies' builds and inputs have {} MiB, and a cluster accepts {} MiB; the "
-        "largest "
-        "is {}. Install data files above 8 MiB on every machine, away from the code, and open them by absolute paths",
+        "largest is {}. Install data files above 8 MiB on every machine, away from the code, and open them by absolute "
+        "paths",
         total_size_ >> 20, kMaxSize >> 20, largest_file_.second.string());
   }
 

@@ -13,7 +13,8 @@ namespace lomond {
 
 using SecretKey = std::array<std::uint8_t, 32>;
 
-inline constexpr std::size_t kMaxFrameSize = std::size_t{256} << 20;
+// The largest frame has a run's builds and input files, of up to 512 MiB, and its plan.
+inline constexpr std::size_t kMaxFrameSize = std::size_t{528} << 20;
 
 // A connection compares its endpoint with the resolver's this often. It is part of the stall after a failover.
 inline constexpr Duration kRelocationCheckInterval = 250 * kMillisecond;

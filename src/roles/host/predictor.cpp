@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "adapters/drivers/simulation.h"
+#include "adapters/isolation/confinement.h"
 #include "adapters/isolation/metered_slice_source.h"
 #include "adapters/isolation/shared_page.h"
 #include "adapters/ring/ring_source.h"
@@ -308,8 +309,8 @@ class Predictor final : public PredictionSource {
   std::optional<Confinement> confinement;
   const auto create_strategy = [&] {
     if (strategy.kind == StrategyKind::kBundled) return load_strategy(strategy, launch.builds_directory);
-    return load_confined_strategy(strategy, launch.builds_directory,
-                                  confinement.emplace(create_confinement(launch, state)));
+    confinement.emplace(create_confinement(launch, state));
+    return load_confined_strategy(strategy, launch.builds_directory, confinement->get_directory(), *confinement);
   };
   run_simulation({.header = {launch.config},
                   .stream = stream,

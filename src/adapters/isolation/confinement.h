@@ -3,7 +3,8 @@
 
 #include <functional>
 
-#include "io/file_observer.h"
+#include "io/file.h"
+#include "io/seccomp/path_listener.h"
 
 namespace lomond {
 

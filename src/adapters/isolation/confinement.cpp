@@ -1,4 +1,4 @@
-#include "strategy_package/confinement.h"
+#include "adapters/isolation/confinement.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

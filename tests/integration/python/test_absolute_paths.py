@@ -1,0 +1,128 @@
+"""Calls other than `open` and `stat` that name an original path also reach the private copy."""
+
+import os
+import shutil
+import sqlite3
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from harness import read_verdicts, run_program, run_spec
+from test_python_modules import read_signals, write_files
+from test_strategy_snapshots import IDENTICAL, SPEC, replay_without_originals, run_backtest, write_subject
+
+# Each is the body of a function that leaves 8 in PATH, which has 7.
+UPDATES = {
+    "suffix": "open(f'{PATH}.new', 'w').write('8'); os.replace(f'{PATH}.new', PATH)",
+    "extension": "PATH.with_suffix('.tmp').write_text('8'); PATH.with_suffix('.tmp').replace(PATH)",
+    "unique_name": "file, name = tempfile.mkstemp(dir=PATH.parent); os.write(file, b'8'); os.replace(name, PATH)",
+    "backup": "backup = PATH.rename(f'{PATH}~'); PATH.write_text(str(int(backup.read_text()) + 1))",
+    "shell": "subprocess.run(f'echo 8 > {PATH}.new && mv {PATH}.new {PATH}', shell=True, check=True)",
+    "hard_link": "os.link(PATH, f'{PATH}.second'); open(f'{PATH}.second', 'w').write('8')",
+    "symbolic_link": "os.symlink(PATH.name, f'{PATH}.link'); open(f'{PATH}.link', 'w').write('8')",
+    "attributes": ("PATH.chmod(0o600); os.utime(PATH, (2, 2)); status = PATH.stat(); "
+                   "PATH.write_text(str((status.st_mode >> 6 & 7) + int(status.st_mtime)))"),
+    "copy": "shutil.copy2(PATH, f'{PATH}.old'); open('local', 'w').write('8'); shutil.copy2('local', PATH)",
+}
+
+
+def write_updater(directory, path, update):
+    write_files(path.parent, {path.name: "7"})
+    write_subject(directory, f"import tempfile\nPATH = pathlib.Path('{path}')\nassert PATH.read_text() == '7'\n"
+                  f"def update_lot(): {update}", "update_lot() or int(PATH.read_text())")
+
+
+def read_state(directory):
+    return {path: (path.read_text(), path.stat().st_ctime_ns) for path in directory.iterdir()}
+
+
+@pytest.mark.parametrize("name", UPDATES)
+def test_update_of_a_file_is_private(tmp_path, small_tape, name):
+    write_updater(tmp_path, tmp_path / "data/lot.csv", UPDATES[name])
+    state = read_state(tmp_path / "data")
+    for _ in range(2):
+        run = run_spec(tmp_path, small_tape, SPEC)
+        assert read_signals(run) == {"a": 8} and read_verdicts(run) == IDENTICAL
+    assert read_state(tmp_path / "data") == state
+    shutil.rmtree(tmp_path / "data")
+    replay_without_originals(run)
+    assert not (tmp_path / "data").exists()
+
+
+def test_rename_from_another_file_system_is_private(tmp_path, small_tape):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
+        directory = Path(name)
+        if directory.stat().st_dev == tmp_path.stat().st_dev:
+            pytest.skip("this needs two file systems")
+        write_updater(tmp_path, directory / "lot", UPDATES["unique_name"])
+        state = read_state(directory)
+        run = run_backtest(tmp_path, small_tape, text=SPEC + f'files = ["{directory}/lot"]')
+        assert read_signals(run) == {"a": 8} and read_state(directory) == state
+
+
+# Each gives 7. PATH is data/current/lot, where current is a link to archive/v7.
+LINK_READERS = {
+    "readlink": "int(os.readlink(PATH.parent)[-1])",
+    "resolve": "int(PATH.resolve(strict=True).parent.name[1:])",
+    "realpath_of_a_child": "int(subprocess.check_output(['realpath', '-e', PATH]).split(b'/')[-2][1:])",
+    "is_symlink": "6 + PATH.parent.is_symlink()",
+    "second_link": "int(PATH.with_name('alias').read_text())",
+    "parent_of_the_target": "int((PATH.parent / '../v7/lot').read_text())",
+    "database": "sqlite3.connect(PATH.with_name('a.db')).execute('select lot from lots').fetchone()[0]",
+}
+
+
+@pytest.mark.parametrize("name", LINK_READERS)
+def test_link_keeps_its_archived_target(tmp_path, small_tape, name):
+    data = tmp_path / "data"
+    for lot, version in ((7, data / "archive/v7"), (8, data / "v8")):
+        write_files(version, {"lot": str(lot)})
+        (version / "alias").symlink_to("lot")
+        with closing(sqlite3.connect(version / "a.db")) as database:
+            database.executescript(f"create table lots(lot); insert into lots values ({lot});")
+    (data / "current").symlink_to("archive/v7")
+    write_subject(tmp_path, f"import sqlite3\nPATH = pathlib.Path('{data}/current/lot')\nPATH.read_text()\n"
+                  f"X = {LINK_READERS[name]}", "X")
+    run = run_backtest(tmp_path, small_tape)
+    assert read_signals(run) == {"a": 7}
+    (data / "current").unlink()
+    (data / "current").symlink_to("v8")
+    run_program("replay", f"{run}:sim", "--strategy", "a")
+    run_backtest(tmp_path, small_tape, expected_status=2)
+    shutil.rmtree(data)
+    replay_without_originals(run)
+
+
+def test_new_entry_of_a_listed_directory_is_private(tmp_path, small_tape):
+    write_files(tmp_path, {"data/first": "4"})
+    write_subject(tmp_path, f"PATH = pathlib.Path('{tmp_path}/data')\nX = int(next(PATH.iterdir()).read_text())",
+                  "(PATH / 'new').mkdir() or X + (PATH / 'new/lot').write_text('.') + len(os.listdir(PATH))")
+    for _ in range(2):
+        run = run_spec(tmp_path, small_tape, SPEC)
+        assert read_signals(run) == {"a": 7} and read_verdicts(run) == IDENTICAL
+    assert os.listdir(tmp_path / "data") == ["first"] and len(list(run.glob("work/**/new/lot"))) == 3
+
+
+def test_existing_file_with_a_longer_name_is_the_original(tmp_path, small_tape):
+    write_files(tmp_path, {"data/lot": "3", "data/lot.more": "4"})
+    write_subject(tmp_path, f"X = int(open('{tmp_path}/data/lot').read())",
+                  f"X + int(open('{tmp_path}/data/lot.more').read())")
+    assert read_signals(run_backtest(tmp_path, small_tape)) == {"a": 7}
+
+
+def test_path_in_a_large_data_file_gives_the_snapshot(tmp_path, small_tape):
+    write_files(tmp_path, {"data/lot": "7"})
+    write_subject(tmp_path, "X = int(open((DIRECTORY / 'index').read_text().strip()).read())", "X",
+                  {"index": " " * 2**21 + f"{tmp_path}/data/lot"})
+    run = run_backtest(tmp_path, small_tape)
+    write_files(tmp_path, {"data/lot": "8"})
+    run_program("replay", f"{run}:sim", "--strategy", "a")
+
+
+@pytest.mark.parametrize("path, filter_count", [("DIRECTORY / 'lot'", 0), ("pathlib.Path('{}/home/a/lot')", 1)])
+def test_only_an_absolute_path_needs_a_listener(tmp_path, small_tape, path, filter_count):
+    count_filters = "int(open('/proc/self/status').read().split('Seccomp_filters:')[1].split()[0])"
+    inherited_count = int(Path("/proc/self/status").read_text().split("Seccomp_filters:")[1].split()[0])
+    write_subject(tmp_path, f"({path.format(tmp_path)}).read_text()", count_filters, {"lot": "7"})
+    assert read_signals(run_backtest(tmp_path, small_tape)) == {"a": inherited_count + filter_count}
