@@ -87,6 +87,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [batches](decisions/batches.md) | How do 10,000 strategies fit one machine? | In successive launches | |
 | [sweeps](decisions/sweeps.md) | How do many days and seeds run? | As child runs, while cores are idle | |
 | [redirected-paths](decisions/redirected-paths.md) | What does a strategy read at an absolute path? | Its snapshot, through a seccomp listener | 2 us become 50 us for each lookup |
+| [session-interception](decisions/session-interception.md) | Can absolute paths do without the listener? | No: mounts, Landlock and a later check each break a promise | 3 us become 16 us for each lookup |
 | [gray-failures](decisions/gray-failures.md) | What shows a broken link? | Retransmission timeouts | Exclusion after 2.5 s |
 | [recovery-time](measurements/recovery-time.md) | How long does a kill stall a night? | Longest for a host | 2.4-3.4 s |
 | [event-loop](decisions/event-loop.md) | Why not Boost.Asio? | A replacement would gain nothing | 6 system calls per round trip against 8 |

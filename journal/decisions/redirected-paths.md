@@ -2,6 +2,8 @@
 
 [Snapshots](snapshots.md) left two gaps. A fixed absolute path led to the original file, so an edit reached running sessions and later replays. A callback could not write a shared file above 8 MiB.
 
+[session-interception](session-interception.md) tries the mounts, and replaces this page's cost and gaps.
+
 | Option | Outcome |
 |---|---|
 | Hash the originals in each process, and halt on a change | Rejected without a build. An edit would cost a night's result, and a bundle would still need the originals. The trace cannot tell a fixed path from one that starts at `__file__`, so it would also halt strategies that read only their copy |

@@ -56,7 +56,7 @@ inline RunSpec load_checked_spec(const Arguments& arguments, RunKind kind) {
                           .is_local_tape_required = cluster_file.empty()};
   if (arguments.has_option("--tape")) overrides.tape = arguments.get_text("--tape");
   RunSpec spec = load_run_spec(arguments.get_text("SPEC"), overrides);
-  check_strategies(spec, arguments.get_text("--output"));
+  check_strategies(spec, arguments.get_text("--output"), !cluster_file.empty());
   if (!is_tape_remote(spec, cluster_file)) check_against_tape(spec);
   return spec;
 }

@@ -38,7 +38,7 @@ void create_file(const Path& path, std::string_view content, std::int64_t size, 
 
 // A file that replaces another can get its number, but not its time of birth.
 std::array<std::int64_t, 3> read_inode(const Path& path) {
-  struct statx status {};
+  struct statx status{};
   statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME, &status);
   return {static_cast<std::int64_t>(status.stx_ino), status.stx_btime.tv_sec, status.stx_btime.tv_nsec};
 }
@@ -212,11 +212,11 @@ Path PrivateDirectory::make_loadable_path(const Path& library_path, bool is_by_n
 }
 
 std::optional<std::string> PrivateDirectory::find_invalid_file_use() const {
-  struct statvfs file_system {};
+  struct statvfs file_system{};
   const bool has_access_times = statvfs(root_.c_str(), &file_system) != 0 || (file_system.f_flag & ST_NOATIME) == 0;
   for (const auto& [path, copy_path, inode, modification_time] : placeholders_) {
     if (read_inode(copy_path) != inode) continue;
-    struct stat status {};
+    struct stat status{};
     stat(copy_path.c_str(), &status);
     const bool is_unchanged = read_modification_time(copy_path.c_str()) == modification_time;
     if (has_access_times ? status.st_atime != 0 : is_unchanged && has_cached_page(copy_path)) {

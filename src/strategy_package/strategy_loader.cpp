@@ -156,7 +156,7 @@ class ProcessBuild {
 
   // The launcher has loaded this build, so the cause is a property of this machine.
   [[noreturn]] void throw_load_error(std::string_view message) const {
-    struct statvfs file_system {};
+    struct statvfs file_system{};
     if (statvfs(entry_path_.c_str(), &file_system) == 0 && (file_system.f_flag & ST_NOEXEC) != 0) {
       throw InfrastructureError("{} is on a file system that is mounted noexec; choose another directory: {}",
                                 entry_path_.parent_path().string(), message);

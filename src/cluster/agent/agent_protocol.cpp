@@ -8,7 +8,7 @@
 namespace lomond {
 namespace {
 
-// Reads files into parts, of which it keeps each distinct one once.
+// Reads files into parts, of which it keeps each distinct one once. TransferSize has checked their total.
 class FilePacker {
  public:
   explicit FilePacker(std::vector<std::string>& parts) : parts_(parts) {}
@@ -18,7 +18,6 @@ class FilePacker {
     for (const auto& entry : std::filesystem::directory_iterator(directory)) {
       const Path& path = entry.path();
       const std::string content = read_file(path);
-      largest_file_ = std::max(largest_file_, std::pair(content.size(), path));
       files.push_back({path.filename()});
       for (const std::string_view part : split_build(content, path))
         files.back().part_indices.push_back(add_part(part));
@@ -26,30 +25,16 @@ class FilePacker {
     return files;
   }
 
-  // The parts and the plan must fit one frame.
-  void check_size() const {
-    constexpr std::size_t kMaxSize = kMaxFrameSize - (16 << 20);
-    if (total_size_ <= kMaxSize) return;
-    throw InputError(
-        "the distinct files of the strategies' builds and inputs have {} MiB, and a cluster accepts {} MiB; the "
-        "largest is {}. Install data files above 8 MiB on every machine, away from the code, and open them by absolute "
-        "paths",
-        total_size_ >> 20, kMaxSize >> 20, largest_file_.second.string());
-  }
-
  private:
   std::uint32_t add_part(std::string_view part) {
     const auto [entry, is_new] = indices_.try_emplace(hash_bytes(to_bytes(part)), parts_.size());
     if (!is_new && parts_[entry->second] == part) return entry->second;
-    total_size_ += part.size();
     parts_.emplace_back(part);
     return parts_.size() - 1;
   }
 
   std::vector<std::string>& parts_;
   std::map<std::uint64_t, std::uint32_t> indices_;  // By hash.
-  std::size_t total_size_ = 0;
-  std::pair<std::size_t, Path> largest_file_;
 };
 
 }  // namespace
@@ -59,7 +44,6 @@ JoinLaunch make_join_request(const LaunchPlan& plan, MachineIndex machine, const
   FilePacker packer(request.file_parts);
   request.builds = packer.read_directory(run_directory / "builds");
   request.inputs = packer.read_directory(run_directory / kInputsDirectoryName);
-  packer.check_size();
   return request;
 }
 

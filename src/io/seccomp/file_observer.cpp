@@ -44,7 +44,7 @@ class FileObserver final : public PathListener {
 }  // namespace
 
 std::optional<std::int64_t> read_modification_time(const char* path) {
-  struct stat status {};
+  struct stat status{};
   if (stat(path, &status) != 0) return std::nullopt;
   return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
 }

@@ -55,7 +55,7 @@ using PathBuffer = std::array<char, 2 * PATH_MAX + kMaxAccessPathSize>;  // For 
 long copy_file_over(const FileDescriptor& source, const char* target) {
   PathBuffer copy_path{};
   fmt::format_to(copy_path.data(), "{}.XXXXXX", target);
-  struct stat status {};
+  struct stat status{};
   if (fstat(source.get(), &status) != 0) return -errno;
   const FileDescriptor copy(mkostemp(copy_path.data(), O_CLOEXEC));
   if (!copy.is_open()) return -errno;
@@ -162,7 +162,7 @@ class FileRedirector final : public PathListener {
     if (entry == directory || !(redirections_.listed_directories.contains(directory) || extends_file_name(entry)))
       return false;
     const char separator = std::exchange(text[entry.size()], 0);
-    struct stat status {};
+    struct stat status{};
     const bool is_missing = lstat(text, &status) != 0;
     text[entry.size()] = separator;
     return is_missing;
@@ -177,7 +177,7 @@ class FileRedirector final : public PathListener {
 
   // Returns 0 or the negated errno.
   long unshare_file(const char* path) const {
-    struct stat status {};
+    struct stat status{};
     if (stat(path, &status) != 0 || !shared_inodes_.contains({status.st_dev, status.st_ino})) return 0;
     const FileDescriptor source(open(path, O_RDONLY | O_CLOEXEC));
     std::array<char, 64> link{};

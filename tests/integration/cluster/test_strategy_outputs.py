@@ -35,25 +35,38 @@ def test_replicas_are_deleted_only_after_the_outputs_are_copied(tmp_path, networ
     assert not run.exists()
 
 
+def write_large_builds(directory, sizes_mib):
+    text = ""
+    for size in sizes_mib:
+        with (directory / f"model{size}").open("wb") as file:
+            file.truncate(size << 20)
+        text += write_strategies(directory, {f"idle{size}": "pass"}) + f'files = ["model{size}"]\n'
+    return write_spec(directory, generate_tape(directory / "day.itch", 1000, 1), text)
+
+
 def test_builds_that_exceed_a_frame_are_refused(tmp_path, network):
     network.start_machines(4, MACHINES)
-    with (tmp_path / "model").open("wb") as file:
-        file.truncate(257 << 20)
-    text = write_strategies(tmp_path, {"idle": "pass"}) + 'files = ["model"]'
-    spec, run = write_spec(tmp_path, generate_tape(tmp_path / "day.itch", 1000, 1), text)
+    spec, run = write_large_builds(tmp_path, [256, 257])
     result = run_program("run", spec, "--output", run, "--cluster", network.cluster_file, expected_status=2)
-    assert "a cluster accepts 240 MiB" in result.stderr and f"{run}/builds/idle-" in result.stderr
+    assert "exceed the 512 MiB that a cluster accepts; the build of 'idle257' has 257 MiB" in result.stderr
+    assert not run.exists()
+
+
+def test_build_of_256_mib_runs(tmp_path, network):
+    network.start_machines(4, MACHINES)
+    spec, run = write_large_builds(tmp_path, [256])
+    assert b"1 identical" in run_program("run", spec, "--output", run, "--cluster", network.cluster_file).stdout
     shutil.rmtree(run)
 
 
 def test_file_of_several_builds_counts_once(tmp_path, network):
     network.start_machines(4, MACHINES)
     with (tmp_path / "model").open("wb") as file:
-        file.truncate(50 << 20)
+        file.truncate(103 << 20)
     text = ""
     for index in range(5):
         text += write_strategies(tmp_path, {f"idle{index}": f"index = {index}"}) + 'files = ["model"]\n'
     spec, run = write_spec(tmp_path, generate_tape(tmp_path / "day.itch", 1000, 1), text)
     assert b"5 identical" in run_program("run", spec, "--output", run, "--cluster", network.cluster_file).stdout
-    assert sum(path.stat().st_size for path in (run / "builds").iterdir()) > 250 << 20
+    assert sum(path.stat().st_size for path in (run / "builds").iterdir()) > 512 << 20
     shutil.rmtree(run)

@@ -11,7 +11,9 @@
 #include "base/diagnostic.h"
 #include "base/parallel.h"
 #include "cluster/launcher/preflight/stored_builds.h"
+#include "cluster/launcher/preflight/transfer_size.h"
 #include "cluster/supervisor/strategy_limits.h"
+#include "io/mapped_file.h"
 #include "runtime/strategy/strategy_runner.h"
 #include "runtime/stream/halt_error.h"
 #include "spec/strategy_rejection.h"
@@ -197,12 +199,18 @@ bool can_see_own_writes(const StrategySpec& strategy, const ConstructorResult& r
   });
 }
 
-// `names` has the earlier results by their sources, because the strategies of a sweep mostly share one build.
-void name_build(StrategySpec& strategy, std::map<Bytes, std::string>& names) {
-  std::string& name = names[encode_value(strategy.build_path, strategy.sim.strategy.kind, strategy.loaded_paths)];
+struct CollectedBuilds {
+  std::map<Bytes, std::string> names;  // By their sources, because the strategies of a sweep mostly share one build.
+  TransferSize transfer_size;
+};
+
+void name_build(StrategySpec& strategy, CollectedBuilds& builds) {
+  std::string& name =
+      builds.names[encode_value(strategy.build_path, strategy.sim.strategy.kind, strategy.loaded_paths)];
   if (name.empty()) {
     const CollectedBuild build = collect_build(get_build_sources(strategy));
     name = build.name;
+    builds.transfer_size.add_build(strategy, name, build.content);
     for (const Path& directory : build.incomplete_directories) {
       print_diagnostic(
           "warning: {0} has too many entries to give '{1}' their names. If its callbacks look for files there, add "
@@ -222,13 +230,12 @@ void restore_trace(const StrategySpec& stored, StrategySpec& strategy) {
 
 // Returns the strategy's error, or an empty string. `stored` is null unless the run exists.
 std::string complete_strategy(StrategySpec& strategy, const ConstructorResult& result, const StrategySpec* stored,
-                              std::map<Bytes, std::string>& build_names) {
+                              CollectedBuilds& builds) {
   if (stored != nullptr && stored->is_trace_partial) restore_trace(*stored, strategy);
   strategy.has_constructor_failed = !result.error.empty();
   std::string error = result.error;
   const StrategySpec unnamed_strategy = strategy;
-  if (error.empty() && !strategy.build_path.empty())
-    error = find_input_error([&] { name_build(strategy, build_names); });
+  if (error.empty() && !strategy.build_path.empty()) error = find_input_error([&] { name_build(strategy, builds); });
   if (!error.empty()) return fmt::format("{}: {}", strategy.location, error);
   if (stored == nullptr || stored->rejection.empty() || stored->sim == strategy.sim) return "";
 
@@ -244,7 +251,7 @@ std::string complete_strategy(StrategySpec& strategy, const ConstructorResult& r
 
 }  // namespace
 
-void check_strategies(RunSpec& spec, const Path& output_directory) {
+void check_strategies(RunSpec& spec, const Path& output_directory, bool is_for_cluster) {
   raise_descriptor_limit();
   StoredBuilds stored_builds(output_directory);
   stored_builds.check_unarchived_files();
@@ -260,7 +267,7 @@ void check_strategies(RunSpec& spec, const Path& output_directory) {
   std::erase_if(indices,
                 [&](std::size_t index) { return !can_see_own_writes(spec.strategies[index], results[index]); });
   run_constructors_to_end(spec, indices, results);
-  std::map<Bytes, std::string> build_names;
+  CollectedBuilds builds{{}, TransferSize(spec)};
   StrategyErrors errors;
   bool has_valid_strategy = false;
   for (StrategySpec& strategy : spec.strategies) {
@@ -269,8 +276,14 @@ void check_strategies(RunSpec& spec, const Path& output_directory) {
       print_diagnostic("warning: the build of '{}' may lack files, because its constructor did not finish: {}\n",
                        strategy.sim.strategy.name, result.interruption->reason);
     }
-    errors.push_back(complete_strategy(strategy, result, stored_builds.find_strategy(strategy), build_names));
-    if (errors.back().empty()) stored_builds.compare_build(strategy);
+    errors.push_back(complete_strategy(strategy, result, stored_builds.find_strategy(strategy), builds));
+    if (errors.back().empty()) {
+      stored_builds.compare_build(strategy);
+    } else if (has_regular_file(strategy.build_path)) {  // The run stores only this file of a rejected strategy.
+      builds.transfer_size.add_build(strategy, strategy.build_path, MappedFile(strategy.build_path).get_content());
+    }
+    // A resume sends the stored builds, which have passed this check.
+    if (is_for_cluster && stored_builds.find_strategy(strategy) == nullptr) builds.transfer_size.check_limit();
     has_valid_strategy |= !result.interruption && errors.back().empty();
   }
   for (const std::string& error : errors) {
