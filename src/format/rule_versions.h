@@ -35,7 +35,7 @@ inline constexpr RuleVersions kCurrentRules{
 
 // Covers the state that only a resumed run reads: checkpoints of sessions, trading contexts, bundled strategies and the
 // venue. Increment it in each release that changes one of their layouts. A run with another version does not resume.
-inline constexpr std::uint32_t kRecoveryStateVersion = 6;
+inline constexpr std::uint32_t kRecoveryStateVersion = 7;
 
 enum class Rule : std::uint8_t { kMatching, kNormalization, kDelay, kDigest, kValuation, kAllocation, kFiles };
 

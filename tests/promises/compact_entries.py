@@ -9,6 +9,7 @@ from promises.encoding import Decoder, encode_fields
 FRONTIER, OUTPUT, REPORT_INPUT, FRONTIER_DIGEST, SAVED_FORECAST, DELIVERED_REPORTS = 0, 1, 2, 11, 12, 15
 (RESET, CONFIRMED_REPORT, COMPACT_FORECAST, COMPACT_FRONTIER, COMPACT_DIGEST, COMPACT_DELIVERED_REPORTS,
  COMPACT_TIMER) = range(17, 24)
+SAVED_PREDICTION, COMPACT_PREDICTION, CONFIRMED_ORDER = 14, 25, 26
 FIRST_ORDER, FIRST_REPORT = 64, 72
 ENTER, REPLACE = 0, 1
 ACCEPTED, REJECTED, REPLACED, FILLED = range(4)
@@ -51,7 +52,7 @@ class EntryContext:
         decoder = Decoder(record)
         while not decoder.is_at_end():
             index = decoder.peek_byte()
-            if index < RESET or COMPACT_TIMER < index < FIRST_ORDER:
+            if index < RESET or CONFIRMED_ORDER < index < FIRST_ORDER:
                 yield decoder
                 continue
             decoder.read_unsigned()
@@ -67,6 +68,8 @@ class EntryContext:
         self._codes: dict[int, int] = defaultdict(int)
         self._slots = [OrderSlot()] * SLOT_COUNT
         self._forecast: list[bytes] = []
+        self._predicted_orders: list[tuple[int, bytes]] = []  # With their arrival times.
+        self._predicted_slots: dict[int, OrderSlot] = {}  # By token.
 
     def _expand_entry(self, index: int, decoder: Decoder) -> bytes:
         if index == CONFIRMED_REPORT or index >= FIRST_REPORT:
@@ -84,10 +87,37 @@ class EntryContext:
             return encode_fields("uu", FRONTIER_DIGEST, *decoder.read_fields("4"))
         if index == COMPACT_DELIVERED_REPORTS:
             return encode_fields("uu", DELIVERED_REPORTS, self._report_count + decoder.read_fields("s")[0])
+        if index == COMPACT_PREDICTION:
+            return self._read_prediction(decoder)
+        if index == CONFIRMED_ORDER:
+            arrival_time, command = self._predicted_orders.pop(0)
+            count_difference, time_difference = decoder.read_fields("ss")
+            self._input_count, self._time = self._input_count + count_difference, arrival_time + time_difference
+        else:
+            command = self._read_command(index, decoder)
+        return encode_fields("uus", OUTPUT, self._input_count, self._time) + command
+
+    def _read_command(self, index: int, decoder: Decoder) -> bytes:
+        """Returns the index of the command's type, in one byte, and its fields."""
         fields = FieldReader(decoder)
         self._input_count, self._time = fields.read_field(0, self._input_count), fields.read_field(1, self._time)
-        command = self._read_timer(fields) if index == COMPACT_TIMER else self._read_order(index - FIRST_ORDER, fields)
-        return encode_fields("uus", OUTPUT, self._input_count, self._time) + command
+        return self._read_timer(fields) if index == COMPACT_TIMER else self._read_order(index - FIRST_ORDER, fields)
+
+    def _read_prediction(self, decoder: Decoder) -> bytes:
+        order_count, end_time, size = decoder.read_fields("usu")
+        self._predicted_orders, self._predicted_slots, timers = [], {}, []
+        for _ in range(size):
+            index = decoder.read_unsigned()
+            command = self._read_command(index, decoder)
+            if index == COMPACT_TIMER:
+                timers.append(command[1:])
+                continue
+            self._predicted_orders.append((self._time, command))
+            if index - FIRST_ORDER in (ENTER, REPLACE):
+                self._predicted_slots[self._token] = self._slots[self._token % SLOT_COUNT]
+        orders = [encode_fields("s", time) + command[1:] for time, command in self._predicted_orders]
+        return b"".join([encode_fields("uusu", SAVED_PREDICTION, order_count, end_time, len(orders)), *orders,
+                         encode_fields("u", len(timers)), *timers])
 
     def _read_timer(self, fields: FieldReader) -> bytes:
         is_cancel, timer_id = fields.read_field(2, 0), fields.read_field(3, self._timer_id + 1)
@@ -124,7 +154,7 @@ class EntryContext:
         delay = fields.read_field(1, max(self._delivery_time - self._time, 0))
         self._delivery_time = self._time + delay
         token = self._report_token = fields.read_field(2, self._report_token + 1)
-        order = self._slots[token % SLOT_COUNT]
+        order = self._predicted_slots.get(token, self._slots[token % SLOT_COUNT])
         order_id = fields.read_field(7, order.order_id + token - order.token)
         symbol, side = fields.read_field(6, order.symbol), fields.read_field(8, order.side != ord("B"))
         shares = fields.read_field(3, 0 if report_type == REJECTED else order.shares)

@@ -15,6 +15,8 @@ enum CompactIndex : std::uint8_t {
   kDeliveredReportsIndex,
   kTimerIndex,
   kInheritedTimerIndex,
+  kPredictionIndex,
+  kConfirmedOrderIndex,
   kFirstOrderIndex = 64,   // Plus the OrderAction.
   kFirstReportIndex = 72,  // Plus the ReportType.
 };
@@ -136,6 +138,26 @@ void EntryContext::code_timer(auto& fields, auto& output, auto& timer) {
   state_.timer_duration = to_field_bits(timer.deadline) - state_.time;
 }
 
+// A prediction's forecast follows all its orders, which can be more than the slots.
+const EntryContext::OrderSlot& EntryContext::find_report_order(Token token) const {
+  const std::vector<OrderSlot>& slots = state_.predicted_slots;
+  if (!slots.empty() && token - slots.front().token < slots.size()) return slots[token - slots.front().token];
+  return state_.orders[token % kOrderSlotCount];
+}
+
+// code_order has just processed `output`, whose time is the arrival time.
+void EntryContext::add_predicted_order(const Output& output) {
+  const auto& order = std::get<OrderOutput>(output.command);
+  state_.predicted_orders.push_back({output.time, order});
+  if (order.message.has_new_token()) state_.predicted_slots.push_back(state_.orders[state_.token % kOrderSlotCount]);
+}
+
+void EntryContext::clear_prediction() {
+  state_.confirmed_order_count = 0;
+  state_.predicted_orders.clear();
+  state_.predicted_slots.clear();
+}
+
 void EntryContext::code_report(auto& fields, auto& input) {
   auto& report = input.report;
   const bool is_replace = report.type == ReportType::kReplaced;
@@ -146,7 +168,7 @@ void EntryContext::code_report(auto& fields, auto& input) {
   state_.time = to_field_bits(report.timestamp);
   fields.code_field(1, input.delay, std::max<std::int64_t>(subtract_counts(state_.delivery_time, state_.time), 0));
   fields.code_field(2, report.token, state_.report_token + 1);
-  const OrderSlot& order = state_.orders[report.token % kOrderSlotCount];
+  const OrderSlot& order = find_report_order(report.token);
   char& code = state_.report_codes[static_cast<std::size_t>(report.type)];
   std::uint64_t& reference = state_.references[is_fill ? 1 : 0];
   fields.code_field(7, input.client_order_id, order.client_order_id + (report.token - order.token));
@@ -180,7 +202,13 @@ bool EntryContext::write_entry(const SessionEntry& entry, Bytes& record) {
   };
   return std::visit(
       Overloaded{
-          [&](const Output& output) { return write_output(output, kTimerIndex, record); },
+          [&](const Output& output) {
+            return write_confirmed_order(output, record) || write_output(output, kTimerIndex, record);
+          },
+          [&](const SavedPrediction& prediction) {
+            write_prediction(prediction, record);
+            return true;
+          },
           [&](const InheritedTimer& timer) {
             return std::holds_alternative<TimerOutput>(timer.output.command) &&
                    write_output(timer.output, kInheritedTimerIndex, record);
@@ -217,6 +245,32 @@ bool EntryContext::write_entry(const SessionEntry& entry, Bytes& record) {
       entry);
 }
 
+void EntryContext::write_prediction(const SavedPrediction& prediction, Bytes& record) {
+  Encoder(record).write(kPredictionIndex, prediction.order_count, prediction.end_time,
+                        prediction.orders.size() + prediction.timers.size());
+  clear_prediction();
+  for (const auto& [arrival_time, order] : prediction.orders) {
+    const Output output{state_.input_count, arrival_time, order};
+    write_output(output, kTimerIndex, record);
+    add_predicted_order(output);
+  }
+  for (const TimerOutput& timer : prediction.timers)
+    write_output({state_.input_count, static_cast<Timestamp>(state_.time), timer}, kTimerIndex, record);
+}
+
+bool EntryContext::write_confirmed_order(const Output& output, Bytes& record) {
+  if (state_.confirmed_order_count == state_.predicted_orders.size()) return false;
+  const auto& [arrival_time, predicted_order] = state_.predicted_orders[state_.confirmed_order_count];
+  const auto* order = std::get_if<OrderOutput>(&output.command);
+  if (order == nullptr || *order != predicted_order) return false;
+  Encoder(record).write(kConfirmedOrderIndex, subtract_counts(output.input_count, state_.input_count),
+                        subtract_counts(output.time, arrival_time));
+  ++state_.confirmed_order_count;
+  state_.input_count = output.input_count;
+  state_.time = to_field_bits(output.time);
+  return true;
+}
+
 bool EntryContext::write_output(const Output& output, std::uint8_t timer_index, Bytes& record) {
   FieldWriter fields;
   if (const auto* timer = std::get_if<TimerOutput>(&output.command)) {
@@ -248,7 +302,7 @@ bool EntryContext::read_entry(Decoder& record, SessionEntry& entry) {
     state_ = {.is_valid = true};
   }
   const std::uint8_t index = peek_index();
-  if (index <= kResetIndex || (index > kInheritedTimerIndex && index < kFirstOrderIndex)) return false;
+  if (index <= kResetIndex || (index > kConfirmedOrderIndex && index < kFirstOrderIndex)) return false;
   if (!state_.is_valid) throw Error("malformed record: no context reset precedes entry index {}", index);
   record.read_bytes(1);
   switch (index) {
@@ -275,25 +329,67 @@ bool EntryContext::read_entry(Decoder& record, SessionEntry& entry) {
       entry = DeliveredReports{read_count(record, state_.report_count)};
       break;
     case kTimerIndex:
-    case kInheritedTimerIndex: {
-      Output& output = index == kTimerIndex ? entry.emplace<Output>() : entry.emplace<InheritedTimer>().output;
-      FieldReader fields(record);
-      code_timer(fields, output, output.command.emplace<TimerOutput>());
+      read_output(index, record, entry.emplace<Output>());
       break;
-    }
+    case kInheritedTimerIndex:
+      read_output(kTimerIndex, record, entry.emplace<InheritedTimer>().output);
+      break;
+    case kPredictionIndex:
+      read_prediction(record, entry.emplace<SavedPrediction>());
+      break;
+    case kConfirmedOrderIndex:
+      read_confirmed_order(record, entry.emplace<Output>());
+      break;
     default:
-      if (index < kFirstOrderIndex + kOrderActionCount) {
-        Output& output = entry.emplace<Output>();
-        auto& order = std::get<OrderOutput>(output.command);
-        order.message.action = static_cast<OrderAction>(index - kFirstOrderIndex);
-        FieldReader fields(record);
-        code_order(fields, output, order, 0);
+      if (index < kFirstReportIndex) {
+        read_output(index, record, entry.emplace<Output>());
       } else {
         read_report(index, record, entry.emplace<ReportInput>());
         ++state_.report_count;
       }
   }
   return true;
+}
+
+void EntryContext::read_output(std::uint8_t index, Decoder& record, Output& output) {
+  if (index != kTimerIndex && (index < kFirstOrderIndex || index >= kFirstOrderIndex + kOrderActionCount))
+    throw Error("malformed record: entry index {} is unknown", index);
+  FieldReader fields(record);
+  if (index == kTimerIndex) return code_timer(fields, output, output.command.emplace<TimerOutput>());
+  auto& order = output.command.emplace<OrderOutput>();
+  order.message.action = static_cast<OrderAction>(index - kFirstOrderIndex);
+  code_order(fields, output, order, 0);
+}
+
+void EntryContext::read_prediction(Decoder& record, SavedPrediction& prediction) {
+  record.read_into(prediction.order_count);
+  record.read_into(prediction.end_time);
+  clear_prediction();
+  Output output;
+  for (auto count = record.read<std::uint64_t>(); count > 0; --count) {
+    const auto index = record.read<std::uint8_t>();
+    read_output(index, record, output);
+    if (index == kTimerIndex) {
+      prediction.timers.push_back(std::get<TimerOutput>(output.command));
+    } else {
+      add_predicted_order(output);
+    }
+  }
+  prediction.orders = state_.predicted_orders;
+}
+
+void EntryContext::read_confirmed_order(Decoder& record, Output& output) {
+  Timestamp arrival_time = 0;
+  if (state_.confirmed_order_count < state_.predicted_orders.size()) {
+    const PredictedOrder& order = state_.predicted_orders[state_.confirmed_order_count++];
+    arrival_time = order.arrival_time;
+    output.command = order.output;
+  } else if (!is_lenient_) {
+    throw Error("malformed record: the prediction has only {} orders to confirm", state_.predicted_orders.size());
+  }
+  output.input_count = state_.input_count = read_count(record, state_.input_count);
+  state_.time = read_count(record, arrival_time);
+  output.time = static_cast<Timestamp>(state_.time);
 }
 
 void EntryContext::read_report(std::uint8_t index, Decoder& record, ReportInput& input) {

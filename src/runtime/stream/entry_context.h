@@ -57,6 +57,9 @@ class EntryContext {
     std::uint64_t confirmed_count = 0;  // Of `forecast`.
     std::vector<ReportInput> forecast;
     std::array<OrderSlot, kOrderSlotCount> orders{};
+    std::uint64_t confirmed_order_count = 0;  // Of predicted_orders.
+    std::vector<PredictedOrder> predicted_orders;
+    std::vector<OrderSlot> predicted_slots;  // Of those with a new token.
   };
 
   // Each of these both writes and reads, depending on the type of `fields`.
@@ -64,10 +67,19 @@ class EntryContext {
   void code_timer(auto& fields, auto& output, auto& timer);
   void code_report(auto& fields, auto& input);
 
+  const OrderSlot& find_report_order(Token token) const;
+  void add_predicted_order(const Output& output);
+  void clear_prediction();
+
+  void write_prediction(const SavedPrediction& prediction, Bytes& record);
+  bool write_confirmed_order(const Output& output, Bytes& record);
   bool write_output(const Output& output, std::uint8_t timer_index, Bytes& record);
   void write_report(const ReportInput& input, Bytes& record);
   void read_report(std::uint8_t index, Decoder& record, ReportInput& input);
   void read_forecast(Decoder& record, SavedForecast& forecast);
+  void read_output(std::uint8_t index, Decoder& record, Output& output);
+  void read_prediction(Decoder& record, SavedPrediction& prediction);
+  void read_confirmed_order(Decoder& record, Output& output);
 
   State state_;
   // A writer's slot of the last Enter, by the hash of its symbol and side.

@@ -50,6 +50,29 @@ TEST_F(EntryContextTest, StoresOnlyDifferencesAndEachReportOnce) {
   EXPECT_EQ(expand_entries(record_), expected_entries_);
 }
 
+TEST_F(EntryContextTest, StoresEachPredictedOrderOnce) {
+  constexpr Token kOrderCount = 500;
+  SavedPrediction prediction{0, 1'000'000};
+  SavedForecast forecast;
+  for (Token token = 1; token <= kOrderCount; ++token) {
+    const Timestamp time = 40 * static_cast<Timestamp>(token);
+    const auto price = static_cast<std::uint32_t>(500 + token);
+    prediction.orders.push_back({time, {token, {OrderAction::kEnter, token, 0, Symbol("A"), 'B', 100, price, 0, 'Y'}}});
+    forecast.reports.push_back(
+        {{ReportType::kAccepted, time, token, 0, Symbol("A"), 'B', 100, price, 0, 'Y', 'L', token},
+         30,
+         token,
+         Symbol("A")});
+  }
+  EXPECT_LE(write_entry(prediction), 5 * kOrderCount);
+  EXPECT_LE(write_entry(forecast), 5 * kOrderCount);
+  for (const auto& [time, order] : prediction.orders)
+    EXPECT_EQ(write_entry(Output{order.client_order_id, time - 10, order}), 3U);
+  EXPECT_EQ(expand_entries(record_), expected_entries_);
+  append_bytes(record_, Bytes(record_.end() - 3, record_.end()));
+  EXPECT_THROW(expand_entries(record_), Error);
+}
+
 TEST_F(EntryContextTest, ReaderCanStartOnlyAtAReset) {
   write_entry(kEnterOutput);
   const std::size_t offset = record_.size();
@@ -117,7 +140,14 @@ TEST_F(EntryContextTest, AnyEntriesAreDecodedExactly) {
                          draw_value<TimerOutput>(random)};
       const SavedForecast forecast{draw_value<std::uint64_t>(random),
                                    {draw_value<ReportInput>(random), draw_value<ReportInput>(random)}};
-      const std::array<SessionEntry, 9> entries{
+      const SavedPrediction prediction{draw_value<std::uint64_t>(random),
+                                       draw_value<Timestamp>(random),
+                                       {draw_value<PredictedOrder>(random), draw_value<PredictedOrder>(random)},
+                                       {draw_value<TimerOutput>(random)}};
+      const std::array<SessionEntry, 12> entries{
+          prediction,
+          Output{draw_value<std::uint64_t>(random), draw_value<Timestamp>(random), prediction.orders[0].output},
+          Output{draw_value<std::uint64_t>(random), draw_value<Timestamp>(random), prediction.orders[1].output},
           Output{draw_value<std::uint64_t>(random), draw_value<Timestamp>(random), draw_value<OrderOutput>(random)},
           timer,
           InheritedTimer{timer},
