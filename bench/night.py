@@ -12,7 +12,7 @@ from typing import Any
 
 from export_hashes import print_export_hashes
 from machine_usage import UsageRecorder
-from night_inputs import PROGRAM, generate_tape
+from night_inputs import PROGRAM, generate_tape, open_work_directory
 from night_spec import (ENVIRONMENT, FULL_MESSAGE_COUNT, Strategy, draw_news, draw_strategies, format_kills,
                         remove_orders, subscribe_to_news)
 
@@ -104,7 +104,6 @@ def find_wrong_verdicts(summary: dict[str, Any], strategies: list[Strategy]) -> 
 
 
 def run_night(arguments: argparse.Namespace, directory: Path) -> int:
-    directory.mkdir(parents=True, exist_ok=True)
     strategies = write_inputs(arguments, directory)
     output_directory = Path(tempfile.mkdtemp(prefix="run-", dir=directory))
     with UsageRecorder(arguments.cluster) as usage:
@@ -130,9 +129,8 @@ def run_night(arguments: argparse.Namespace, directory: Path) -> int:
 
 def main() -> int:
     arguments = parse_arguments()
-    # The default is not under /tmp, which may be in memory, where flushes cost nothing.
-    with tempfile.TemporaryDirectory(dir=PROGRAM.parent) as directory:
-        return run_night(arguments, arguments.directory or Path(directory))
+    with open_work_directory(arguments.directory) as directory:
+        return run_night(arguments, directory)
 
 
 if __name__ == "__main__":

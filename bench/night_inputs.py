@@ -1,12 +1,23 @@
 """Tapes and specs for the benchmarks that vary the reference night."""
 
 import subprocess
-from collections.abc import Iterable
+import tempfile
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from night_spec import ENVIRONMENT, INSTRUMENT_COUNT, Strategy
 
 PROGRAM = Path(__file__).resolve().parents[1] / "build" / "lomond"
+
+
+@contextmanager
+def open_work_directory(kept_directory: Path | None = None) -> Iterator[Path]:
+    """Yields `kept_directory` or a temporary one. That is not under /tmp, where flushes may cost nothing."""
+    with tempfile.TemporaryDirectory(dir=PROGRAM.parent) as temporary_directory:
+        directory = kept_directory or Path(temporary_directory)
+        directory.mkdir(parents=True, exist_ok=True)
+        yield directory
 
 
 def generate_tape(path: Path, message_count: int, seed: int, *options: str,

@@ -10,8 +10,9 @@ import tempfile
 import time
 from pathlib import Path
 
+from machine_usage import UsageRecorder
 from night import find_wrong_verdicts
-from night_inputs import PROGRAM, generate_tape, write_spec
+from night_inputs import PROGRAM, generate_tape, open_work_directory, write_spec
 from night_spec import FULL_MESSAGE_COUNT, draw_strategies
 
 
@@ -24,7 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--strategies", type=int, default=300)
     parser.add_argument("--single-runs", type=int, help="time only this many runs in turn, and extrapolate")
     parser.add_argument("--cluster", type=Path, help="a cluster file")
-    parser.add_argument("--directory", type=Path, help="keep the tapes and the runs here")
+    parser.add_argument("--directory", type=Path, help="keep the tapes and the runs here; reuse the tapes")
     return parser.parse_args()
 
 
@@ -35,19 +36,38 @@ def time_command(arguments: argparse.Namespace, *command: str | Path) -> float:
     return time.monotonic() - start_time
 
 
+def print_run_times(output: Path, sweep_start_time: float) -> None:
+    profile = json.loads((output / "profile.json").read_text())
+    counters = json.loads((output / "summary.json").read_text())["counters"]
+    end_seconds = (output / "profile.json").stat().st_mtime - sweep_start_time
+    cpu_seconds = sum(value for name, value in counters.items() if name.startswith("cpu_ms.")) / 1e3
+    phases = ", ".join(f"{phase['name']} {phase['p50_seconds']:.0f}-{phase['last_seconds']:.0f}"
+                       for phase in profile["phases"])
+    print(f"{output.parent.name} {output.name}: {end_seconds - profile['duration_seconds']:.0f} to {end_seconds:.0f} s",
+          f"({phases}), {cpu_seconds:.0f} CPU seconds, {counters.get('sessions_handed_over', 0)} handovers,",
+          f"{counters.get('machines_excluded', 0)} exclusions", flush=True)
+
+
 def compare_times(arguments: argparse.Namespace, directory: Path) -> int:
-    directory.mkdir(parents=True, exist_ok=True)
-    tapes = [generate_tape(directory / f"day{index}.itch", round(FULL_MESSAGE_COUNT * arguments.scale),
-                           arguments.seed + index) for index in range(arguments.days)]
+    tapes = [directory / f"day{index}.itch" for index in range(arguments.days)]
+    for index, tape in enumerate(tapes):
+        if not tape.exists():
+            generate_tape(tape, round(FULL_MESSAGE_COUNT * arguments.scale), arguments.seed + index)
     strategies = draw_strategies(arguments.seed, arguments.scale, arguments.strategies, False)
     spec = write_spec(tapes[0], arguments.seed, ["cluster.engines = 40"], strategies)
-    sweep_seconds = time_command(arguments, "sweep", spec, "--output", directory / "sweep", "--tapes", *tapes,
-                                 f"--seeds={arguments.seeds}")
-    runs = json.loads((directory / "sweep/sweep.json").read_text())["runs"]
-    outputs = [directory / "sweep" / run["directory"] for run in runs]
+    sweep_directory = Path(tempfile.mkdtemp(prefix="sweep-", dir=directory))
+    with UsageRecorder(arguments.cluster) as usage:
+        start_time = time.time()
+        sweep_seconds = time_command(arguments, "sweep", spec, "--output", sweep_directory, "--tapes", *tapes,
+                                     f"--seeds={arguments.seeds}")
+    runs = json.loads((sweep_directory / "sweep.json").read_text())["runs"]
+    outputs = [sweep_directory / run["directory"] for run in runs]
+    for output in outputs:
+        print_run_times(output, start_time)
+    usage.print_usage(False)
     single_seconds = []
     for index, run in enumerate(runs[:arguments.single_runs]):
-        outputs.append(directory / f"single{index}")
+        outputs.append(Path(tempfile.mkdtemp(prefix="run-", dir=directory)))
         single_seconds.append(time_command(arguments, "run", spec, "--output", outputs[-1], "--tape", run["tape_path"],
                                            f"--seed={run['seed']}"))
     wrong_verdicts = [verdict for output in outputs
@@ -63,9 +83,8 @@ def compare_times(arguments: argparse.Namespace, directory: Path) -> int:
 
 def main() -> int:
     arguments = parse_arguments()
-    # The default is not under /tmp, which may be in memory, where flushes cost nothing.
-    with tempfile.TemporaryDirectory(dir=PROGRAM.parent) as directory:
-        return compare_times(arguments, arguments.directory or Path(directory))
+    with open_work_directory(arguments.directory) as directory:
+        return compare_times(arguments, directory)
 
 
 if __name__ == "__main__":

@@ -48,5 +48,4 @@ The rerun takes 629 MB, and its source 22,846 MB.
 
 - The wall clock, which needs the ticks of the filtered messages.
 - A backtest as the source has small slices, which the copy does not merge.
-- The planner knows no message rates if the earlier journal is on a cluster.
 - A copy that is unfinished when its source is deleted cannot resume with the same command.

@@ -30,6 +30,7 @@ inline std::vector<CommandOption> add_spec_options(std::vector<CommandOption> op
 inline std::vector<CommandOption> get_cluster_options() {
   return {{"--cluster", OptionKind::kOptional, "FILE", "Use these machines instead of a local cluster"},
           {"--machines", OptionKind::kOptional, "N", "Run the strategies on the cluster's N least loaded machines"},
+          {"--start-on", OptionKind::kRepeated, "NAME", "Start the strategies on this machine; may be repeated"},
           {"--abandon-disk", OptionKind::kRepeated, "NAME",
            "Resume without the journal files of this machine, or of this replica of a local run"}};
 }
@@ -72,9 +73,14 @@ inline ClusterLayout prepare_run_layout(const Arguments& arguments, RunKind kind
     return {};
   }
   const Path cluster_file = get_cluster_file(arguments);
-  const std::size_t machine_count = arguments.get_integer("--machines", 1).value_or(SIZE_MAX);
-  if (cluster_file.empty() && arguments.has_option("--machines")) throw InputError("--machines needs --cluster");
-  return find_or_prepare_layout(spec, kind, cluster_file, directory, machine_count,
+  const MachineChoice choice{arguments.get_integer("--machines", 1).value_or(SIZE_MAX),
+                             arguments.values.at("--start-on")};
+  for (const char* name : {"--machines", "--start-on"}) {
+    if (cluster_file.empty() && arguments.has_option(name)) throw InputError("{} needs --cluster", name);
+  }
+  if (arguments.has_option("--machines") && arguments.has_option("--start-on"))
+    throw InputError("--machines and --start-on exclude each other");
+  return find_or_prepare_layout(spec, kind, cluster_file, directory, choice,
                                 !arguments.values.at("--abandon-disk").empty());
 }
 

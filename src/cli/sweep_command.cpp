@@ -1,7 +1,8 @@
 // `lomond sweep`.
 #include "base/cgroup_limits.h"
 #include "cli/exit_status.h"
-#include "cluster/placement/machine_selection.h"
+#include "cli/finished_run.h"
+#include "cluster/agent/remote_machine.h"
 #include "spec/run_archive.h"
 #include "spec/run_lock.h"
 #include "sweep/sweep_results.h"
@@ -14,7 +15,7 @@ constexpr std::uint64_t kMaxJobCount = 256;
 std::size_t choose_job_count(const Arguments& arguments, const RunSpec& spec) {
   // Idle cores alone must not admit any number of runs, because each needs memory.
   constexpr std::size_t kLocalJobCount = 8;
-  constexpr std::size_t kClusterJobCount = 16;
+  constexpr std::size_t kClusterJobCount = 32;
   // For a launcher and a sequencer.
   constexpr std::size_t kMemoryPerClusterJob = std::size_t{1} << 30;
   // The load of other runs would become part of the delays that a wall-clock run records.
@@ -44,6 +45,20 @@ FileDescriptor claim_sweep_directory(const Path& directory, const RunSpec& spec)
   return lock;
 }
 
+void divide_cluster(const Path& cluster_file, const RunSpec& spec, std::span<const PlannedRun> runs,
+                    SweepOptions& options) {
+  const std::size_t run_count = std::ranges::count(runs, false, &PlannedRun::is_finished);
+  // A finished sweep needs no machines.
+  if (run_count == 0) return;
+  ClusterFile cluster = load_cluster_file(cluster_file);
+  fetch_core_counts(cluster, {spec.cluster.failure_timeout}, false);
+  MachinePool pool(std::move(cluster.machines), spec.strategies, run_count, options.job_count);
+  if (pool.get_part_count() == 1) return;
+  options.job_count = pool.get_part_count();
+  options.needs_idle_cores = false;
+  options.pool = std::move(pool);
+}
+
 ExitStatus run_sweep_command(const Arguments& arguments) {
   const std::vector<std::string>& tapes = arguments.values.at("--tapes");
   const RunSpec spec = load_run_spec(
@@ -56,10 +71,8 @@ ExitStatus run_sweep_command(const Arguments& arguments) {
                        {"run", arguments.get_text("SPEC")},
                        arguments.get_integer("--jobs", 1, kMaxJobCount).value_or(choose_job_count(arguments, spec)),
                        !arguments.has_option("--jobs")};
-  if (arguments.has_option("--cluster")) {
-    options.machine_count = count_host_machines(load_cluster_file(arguments.get_text("--cluster")).machines);
-    divide_cluster(runs, options.machine_count, spec.strategies.size(), options.job_count);
-  }
+  for (PlannedRun& run : runs) run.is_finished = is_run_finished(options.directory / run.get_directory());
+  if (arguments.has_option("--cluster")) divide_cluster(arguments.get_text("--cluster"), spec, runs, options);
   for (const char* name : {"--strategy", "--cluster"}) {
     for (const std::string& value : arguments.values.at(name))
       options.run_arguments.insert(options.run_arguments.end(), {name, value});

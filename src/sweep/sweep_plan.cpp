@@ -1,6 +1,5 @@
 #include "sweep/sweep_plan.h"
 
-#include <array>
 #include <map>
 
 #include "base/error.h"
@@ -8,10 +7,6 @@
 
 namespace lomond {
 namespace {
-
-constexpr std::size_t kMinMachinesPerRun = 4;
-// Their processes and books fit in a small machine's memory.
-constexpr std::size_t kMaxStrategiesPerMachine = 36;
 
 std::string make_tape_name(const Path& tape) {
   std::string name = tape.filename().string().substr(0, 100);
@@ -48,23 +43,6 @@ std::vector<PlannedRun> plan_sweep(const RunSpec& spec, std::span<const std::str
     }
   }
   return runs;
-}
-
-void divide_cluster(std::span<PlannedRun> runs, std::size_t machine_count, std::size_t strategy_count,
-                    std::size_t job_count) {
-  const std::size_t min_machine_count = std::max(kMinMachinesPerRun, strategy_count / kMaxStrategiesPerMachine);
-  job_count = std::clamp<std::size_t>(machine_count / min_machine_count, 1, job_count);
-  // The runs that copy a feed cannot start with those that read it.
-  std::array<std::vector<PlannedRun*>, 2> stages;
-  for (PlannedRun& run : runs) stages[run.feed_run_index ? 1 : 0].push_back(&run);
-  for (const std::vector<PlannedRun*>& stage : stages) {
-    // Equal waves leave no machines idle during the last one.
-    const std::size_t wave_count = (stage.size() + job_count - 1) / job_count;
-    for (PlannedRun* run : stage) {
-      const std::size_t wave_size = (stage.size() + wave_count - 1) / wave_count;
-      if (wave_size > 1) run->machine_count = machine_count / wave_size;
-    }
-  }
 }
 
 }  // namespace lomond

@@ -15,7 +15,7 @@ struct PlannedRun {
   std::uint64_t seed = 0;
   // The run with the same tape whose journal supplies the feed. Without one, it reads the tape.
   std::optional<std::size_t> feed_run_index;
-  std::optional<std::size_t> machine_count;  // Without one, it uses the whole cluster.
+  bool is_finished = false;  // By an earlier command, so it needs no machines.
 
   // Relative to the sweep's directory.
   Path get_directory() const { return Path("runs") / tape_name / ("seed-" + std::to_string(seed)); }
@@ -24,10 +24,5 @@ struct PlannedRun {
 // The seeds count from the spec's. The runs that read a tape come first. Throws InputError for a repeated tape, or for
 // too many runs.
 std::vector<PlannedRun> plan_sweep(const RunSpec& spec, std::span<const std::string> tapes, std::uint64_t seed_count);
-
-// Divides a cluster among up to job_count runs at a time. A run on fewer machines sends its feed to fewer, and shares
-// more of its flushes. See journal/decisions/sweeps.md.
-void divide_cluster(std::span<PlannedRun> runs, std::size_t machine_count, std::size_t strategy_count,
-                    std::size_t job_count);
 
 }  // namespace lomond

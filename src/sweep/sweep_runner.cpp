@@ -6,7 +6,9 @@
 
 #include "base/diagnostic.h"
 #include "base/text/text.h"
+#include "cluster/placement/placement.h"
 #include "io/process.h"
+#include "spec/run_archive.h"
 #include "telemetry/run_profile.h"
 #include "telemetry/run_status.h"
 
@@ -27,29 +29,37 @@ std::string read_error_message(const Path& log_path) {
   return start == std::string::npos ? "" : std::string(trim_whitespace(log.substr(start + kPrefix.size())));
 }
 
-struct RunLoad {
-  bool has_started = false;  // Its machines report its nodes to other runs.
-  bool has_idle_cores = false;
-};
-
-RunLoad read_run_load(const Path& directory) {
+// Returns whether a run has started, and leaves a quarter of its cores idle.
+bool has_idle_cores(const Path& directory) {
   try {
     const RunProfile profile = read_run_profile(directory);
-    if (read_run_status(directory).state != "running" || profile.phases.empty()) return {};
+    if (read_run_status(directory).state != "running" || profile.phases.empty()) return false;
     const double startup_seconds = profile.phases.front().p90_seconds;
-    if (startup_seconds < 0) return {};
-    if (profile.timeline.size() < 2 || profile.timeline.end()[-2].seconds < startup_seconds) return {true};
+    if (startup_seconds < 0 || profile.timeline.size() < 2 || profile.timeline.end()[-2].seconds < startup_seconds)
+      return false;
     const UsageShares& usage = profile.timeline.back().usage;
-    return {true, usage.waiting + usage.disk >= kMinIdleShare};
+    return usage.waiting + usage.disk >= kMinIdleShare;
   } catch (const InputError&) {
-    return {};
+    return false;
+  }
+}
+
+// The status of an earlier launcher does not count, because this one may yet refuse a replaced tape.
+bool has_journalled_feed(const Path& directory, pid_t launcher_pid) {
+  try {
+    const RunStatus status = read_run_status(directory);
+    return status.launcher_pid == launcher_pid &&
+           std::ranges::count(status.counters, "tapes_journalled", &CounterValue::name) > 0 &&
+           RunArchive(directory).get_record().tape_hash;
+  } catch (const InputError&) {
+    return false;
   }
 }
 
 class SweepRunner {
  public:
-  SweepRunner(std::span<const PlannedRun> runs, const SweepOptions& options)
-      : runs_(runs), options_(options), reports_(runs.size()) {
+  SweepRunner(std::span<const PlannedRun> runs, SweepOptions options)
+      : runs_(runs), options_(std::move(options)), reports_(runs.size()) {
     for (std::size_t index = 0; index < runs.size(); ++index) waiting_runs_.insert(index);
   }
 
@@ -67,32 +77,35 @@ class SweepRunner {
   Path get_directory(std::size_t index) const { return options_.directory / runs_[index].get_directory(); }
   Path get_log_path(std::size_t index) const { return get_directory(index).concat(".log"); }
 
-  bool has_unused_machines(const PlannedRun& run) const {
-    std::size_t used_count = run.machine_count.value_or(options_.machine_count);
-    for (const auto& [index, child] : children_)
-      used_count += runs_[index].machine_count.value_or(options_.machine_count);
-    return used_count <= options_.machine_count;
-  }
-
-  bool can_add_run(const PlannedRun& run) const {
+  bool can_add_run() const {
     if (children_.size() >= options_.job_count) return false;
-    if (children_.empty() || !(options_.needs_idle_cores || run.machine_count)) return true;
+    if (children_.empty() || !options_.needs_idle_cores) return true;
     const auto newest =
         std::ranges::max_element(children_, {}, [](const auto& entry) { return entry.second.start_time; });
-    const RunLoad load = read_run_load(get_directory(newest->first));
-    // Runs that start together would choose the same machines.
-    return load.has_started && (!options_.needs_idle_cores || has_unused_machines(run) || load.has_idle_cores);
+    return has_idle_cores(get_directory(newest->first));
+  }
+
+  bool has_feed(std::size_t index) const {
+    const std::optional<std::size_t> feed_index = runs_[index].feed_run_index;
+    if (!feed_index || reports_[*feed_index].end != RunEnd::kNotStarted) return true;
+    const auto child = children_.find(*feed_index);
+    return child != children_.end() && child->second.has_feed && !repeated_runs_.contains(index);
   }
 
   void start_runs() {
-    const auto has_feed = [this](std::size_t index) {
-      const std::optional<std::size_t> feed_index = runs_[index].feed_run_index;
-      return !feed_index || reports_[*feed_index].end != RunEnd::kNotStarted;
-    };
-    for (auto next = waiting_runs_.begin();
-         (next = std::ranges::find_if(waiting_runs_, has_feed)) != waiting_runs_.end() && can_add_run(runs_[*next]);) {
+    for (auto& [index, child] : children_) {
+      if (!child.has_feed && !runs_[index].feed_run_index && !waiting_runs_.empty())
+        child.has_feed = has_journalled_feed(get_directory(index), child.process->get_pid());
+    }
+    while (true) {
+      const auto next = std::ranges::find_if(waiting_runs_, std::bind_front(&SweepRunner::has_feed, this));
+      if (next == waiting_runs_.end() || !can_add_run()) return;
       start_run(waiting_runs_.extract(next).value());
     }
+  }
+
+  std::size_t count_unfinished_waiting_runs() const {
+    return std::ranges::count_if(waiting_runs_, [this](std::size_t index) { return !runs_[index].is_finished; });
   }
 
   void start_run(std::size_t index) {
@@ -101,10 +114,16 @@ class SweepRunner {
     arguments.insert(arguments.end(), {"--output", get_directory(index), "--seed", std::to_string(run.seed)});
     arguments.insert(arguments.end(), {run.feed_run_index ? "--feed-from" : "--tape",
                                        run.feed_run_index ? get_directory(*run.feed_run_index) : run.tape});
-    if (run.machine_count) arguments.insert(arguments.end(), {"--machines", std::to_string(*run.machine_count)});
+    Child& child = children_[index];
+    child.copies_running_feed = run.feed_run_index && children_.contains(*run.feed_run_index);
+    if (options_.pool && !run.is_finished) {
+      child.machines = options_.pool->take_machines(1 + count_unfinished_waiting_runs(),
+                                                    read_replica_machine_names(get_directory(index)));
+    }
+    for (const std::string& name : child.machines) arguments.insert(arguments.end(), {"--start-on", name});
     std::filesystem::create_directories(get_directory(index).parent_path());
     const FileDescriptor log = open_file(get_log_path(index), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
-    children_[index].process.emplace(
+    child.process.emplace(
         loop_, ChildOptions{.arguments = std::move(arguments), .log_descriptor = log.get(), .is_group_leader = true},
         [this, index](int wait_status) { handle_exit(index, wait_status); });
   }
@@ -112,15 +131,32 @@ class SweepRunner {
   void handle_exit(std::size_t index, int wait_status) {
     const bool has_status = WIFEXITED(wait_status) && WEXITSTATUS(wait_status) < std::ssize(kStatusNames);
     const int status = has_status ? WEXITSTATUS(wait_status) : 3;
+    const Child& child = children_.at(index);
+    if (!child.machines.empty()) options_.pool->release_machines(child.machines);
+    // A running journal can lose a part of its feed, which its run then computes again.
+    if (status >= kInvalidInputStatus && child.copies_running_feed && !is_stopping_ &&
+        !has_failed(*runs_[index].feed_run_index)) {
+      repeated_runs_.insert(index);
+      waiting_runs_.insert(index);
+    } else {
+      report_end(index, status, has_status ? "" : describe_wait_status(wait_status));
+    }
+    children_.erase(index);
+    start_runs();
+  }
+
+  bool has_failed(std::size_t index) const {
+    return !reports_[index].message.empty() || reports_[index].end == RunEnd::kRefused;
+  }
+
+  void report_end(std::size_t index, int status, const std::string& crash_description) {
     RunReport& report = reports_[index];
     report.end = status == kInvalidInputStatus ? RunEnd::kRefused : RunEnd::kEnded;
     if (status >= kInvalidInputStatus)
-      report.message = has_status ? read_error_message(get_log_path(index)) : describe_wait_status(wait_status);
+      report.message = crash_description.empty() ? read_error_message(get_log_path(index)) : crash_description;
     print_diagnostic("{} with seed {} {}{}{}\n", runs_[index].tape_name, runs_[index].seed, kStatusNames[status],
                      report.message.empty() ? "" : ": ", report.message);
-    if (!report.message.empty() || report.end == RunEnd::kRefused) skip_dependent_runs(index);
-    children_.erase(index);
-    start_runs();
+    if (has_failed(index)) skip_dependent_runs(index);
   }
 
   // They would fail in the same way, or lack their feed.
@@ -133,6 +169,7 @@ class SweepRunner {
   }
 
   void stop_runs() {
+    is_stopping_ = true;
     for (const std::size_t index : std::exchange(waiting_runs_, {}))
       reports_[index].message = "the sweep was interrupted";
     // The group also has the run's nodes, which its launcher must stop.
@@ -151,13 +188,18 @@ class SweepRunner {
   struct Child {
     std::optional<ChildProcess> process;
     Timestamp start_time = get_monotonic_time();
+    std::vector<std::string> machines;  // From the pool.
+    bool has_feed = false;              // Other runs can copy it.
+    bool copies_running_feed = false;
   };
 
   const std::span<const PlannedRun> runs_;
-  const SweepOptions& options_;
+  SweepOptions options_;
   const Timestamp start_time_ = get_monotonic_time();
   std::vector<RunReport> reports_;
   std::set<std::size_t> waiting_runs_;
+  std::set<std::size_t> repeated_runs_;  // They start again when the run with their feed has ended.
+  bool is_stopping_ = false;
   EventLoop loop_;
   FileDescriptor signals_ = watch_signals(loop_, {SIGINT, SIGTERM}, [this] { stop_runs(); });
   std::map<std::size_t, Child> children_;
@@ -165,8 +207,8 @@ class SweepRunner {
 
 }  // namespace
 
-std::vector<RunReport> run_sweep(std::span<const PlannedRun> runs, const SweepOptions& options) {
-  return SweepRunner(runs, options).run_to_end();
+std::vector<RunReport> run_sweep(std::span<const PlannedRun> runs, SweepOptions options) {
+  return SweepRunner(runs, std::move(options)).run_to_end();
 }
 
 }  // namespace lomond

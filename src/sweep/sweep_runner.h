@@ -1,6 +1,7 @@
 // Runs the planned runs of a sweep as child commands, several at a time.
 #pragma once
 
+#include "sweep/machine_pool.h"
 #include "sweep/sweep_plan.h"
 
 namespace lomond {
@@ -20,11 +21,11 @@ struct SweepOptions {
   Path directory;
   std::vector<std::string> run_arguments;  // Of `lomond run`, without the tape, the seed and the output directory.
   std::size_t job_count = 1;
-  bool needs_idle_cores = true;  // Whether a further run waits for them, unless machines are unused.
-  std::size_t machine_count = 1;
+  bool needs_idle_cores = true;     // Whether a further run waits for them.
+  std::optional<MachinePool> pool;  // Without one, each run uses all machines.
 };
 
 // Returns a report for each run. SIGINT and SIGTERM stop the runs in an orderly way. Call it before starting threads.
-std::vector<RunReport> run_sweep(std::span<const PlannedRun> runs, const SweepOptions& options);
+std::vector<RunReport> run_sweep(std::span<const PlannedRun> runs, SweepOptions options);
 
 }  // namespace lomond

@@ -217,7 +217,7 @@ LaunchSearch find_running_layout(RunSpec& spec, RunKind kind, const Path& cluste
 }  // namespace
 
 ClusterLayout find_or_prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& directory,
-                                     std::size_t machine_count, bool abandons_disk) {
+                                     const MachineChoice& choice, bool abandons_disk) {
   RunSpec running_spec = spec;
   LaunchSearch search;
   // This also restores a missing output directory.
@@ -227,7 +227,7 @@ ClusterLayout find_or_prepare_layout(RunSpec& spec, RunKind kind, const Path& cl
   // A new layout waits for late machines, and those may have the launch.
   if (!search.has_majority) {
     try {
-      new_layout = prepare_layout(new_spec, kind, cluster_file, directory, machine_count);
+      new_layout = prepare_layout(new_spec, kind, cluster_file, directory, choice);
     } catch (const Error&) {
       // An attachment needs less than a new launch, for example no tape.
       search = find_running_layout(running_spec, kind, cluster_file, directory);
@@ -244,7 +244,7 @@ ClusterLayout find_or_prepare_layout(RunSpec& spec, RunKind kind, const Path& cl
     spec = std::move(new_spec);
     return *new_layout;
   }
-  if (!search.layout || abandons_disk) return prepare_layout(spec, kind, cluster_file, directory, machine_count);
+  if (!search.layout || abandons_disk) return prepare_layout(spec, kind, cluster_file, directory, choice);
   spec = std::move(running_spec);
   print_diagnostic("Attaching to the run, which has continued on the cluster.\n");
   return *search.layout;

@@ -8,6 +8,6 @@ namespace lomond {
 // Returns the layout of the run's launch if that still runs, or has finished without a launcher, and otherwise the
 // result of prepare_layout. Completes spec.cluster. It also restores a missing output directory from such a launch.
 ClusterLayout find_or_prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& directory,
-                                     std::size_t machine_count, bool abandons_disk);
+                                     const MachineChoice& choice, bool abandons_disk);
 
 }  // namespace lomond

@@ -5,6 +5,7 @@
 #include "cluster/launcher/cluster_file_change.h"
 #include "cluster/launcher/fault_schedule.h"
 #include "cluster/launcher/preflight/remote_tape.h"
+#include "cluster/launcher/preflight/stored_tape_profile.h"
 #include "cluster/placement/layout_planner.h"
 #include "cluster/placement/local_limits.h"
 #include "cluster/placement/machine_selection.h"
@@ -31,8 +32,23 @@ ClusterLayout prepare_local_layout(RunSpec& spec, RunKind kind) {
   return layout;
 }
 
+// Makes spares of the machines for strategies that are in neither list.
+ClusterFile confine_cluster(ClusterFile cluster, const std::vector<std::string>& names,
+                            const std::vector<MachineIndex>& replica_machines) {
+  for (const std::string& name : names) {
+    if (std::ranges::count(cluster.machines, name, &MachineSpec::name) == 0)
+      throw InputError("--start-on names {}, which is not in the cluster file", name);
+  }
+  for (MachineIndex index = 0; index < cluster.machines.size() && !names.empty(); ++index) {
+    MachineSpec& machine = cluster.machines[index];
+    machine.is_spare |= machine.has_role(Role::kHost) && std::ranges::count(names, machine.name) == 0 &&
+                        std::ranges::count(replica_machines, index) == 0;
+  }
+  return cluster;
+}
+
 ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory,
-                                    std::size_t machine_count) {
+                                    const MachineChoice& choice) {
   ClusterFile cluster = load_cluster_file(cluster_file);
   const StoredPlacement stored =
       read_placement(run_directory, cluster.machines, std::size_t{spec.cluster.journal_groups} * kGroupSize)
@@ -46,7 +62,7 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
   }
   fetch_core_counts(cluster, {spec.cluster.failure_timeout}, !stored.machines.empty());
   resolve_shared_addresses(cluster.machines);
-  select_host_machines(cluster.machines, machine_count, stored.machines);
+  select_host_machines(cluster.machines, choice.count, stored.machines);
   if (!stored.machines.empty() && std::filesystem::exists(run_directory / kRunRecordFile))
     check_cluster_has_run(RunArchive(run_directory), cluster_file, cluster, spec.cluster.failure_timeout);
   TapeProfile profile;
@@ -55,10 +71,14 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
     profile = std::move(inspection.profile);
     spec.cluster.slice_messages = inspection.slice_messages;
   } else if (kind == RunKind::kParity) {
-    profile = read_tape_profile(spec.tape_path);
+    profile = load_tape_profile(spec.tape_path);
   }
-  auto [topology, placement] = plan_layout(spec, kind, cluster, profile, stored.machines);
-  return {std::move(cluster), std::move(topology), std::move(placement)};
+  auto [topology, placement] =
+      plan_layout(spec, kind, confine_cluster(cluster, choice.start_names, stored.machines), profile, stored.machines);
+  return {.cluster = std::move(cluster),
+          .topology = std::move(topology),
+          .placement = std::move(placement),
+          .tape_profile = std::move(profile)};
 }
 
 }  // namespace
@@ -79,16 +99,15 @@ void read_previous_step_counts(const Path& previous_directory, std::span<Strateg
 }
 
 ClusterLayout prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory,
-                             std::size_t machine_count) {
+                             const MachineChoice& choice) {
   if (std::filesystem::exists(run_directory / kRunRecordFile)) {
     const ClusterShape stored = RunArchive(run_directory).get_spec().cluster;
     spec.cluster.journal_groups = stored.journal_groups;
     spec.cluster.journal_assignments = stored.journal_assignments;
     spec.cluster.home_groups = stored.home_groups;
   }
-  ClusterLayout layout = cluster_file.empty()
-                             ? prepare_local_layout(spec, kind)
-                             : prepare_remote_layout(spec, kind, cluster_file, run_directory, machine_count);
+  ClusterLayout layout = cluster_file.empty() ? prepare_local_layout(spec, kind)
+                                              : prepare_remote_layout(spec, kind, cluster_file, run_directory, choice);
   const FaultSchedule schedule(spec.faults, layout.topology);
   return layout;
 }

@@ -15,6 +15,13 @@ struct StrategyBatch {
   std::size_t size = 0;
 };
 
+// The machines on which a run places its strategies.
+struct MachineChoice {
+  std::size_t count = SIZE_MAX;  // See select_host_machines.
+  // If there are any, the first placement uses only these, but sessions may move to the others.
+  std::vector<std::string> start_names;
+};
+
 struct ClusterLayout {
   ClusterFile cluster;
   std::vector<NodeSpec> topology;
@@ -27,6 +34,7 @@ struct ClusterLayout {
   std::optional<StrategyBatch> batch;  // Unset if the launch has all strategies.
   ControlSettings settings;
   ReplicaFileCheck check_replica_files;
+  TapeProfile tape_profile;  // Only in a new layout for a cluster.
 };
 
 // Sets previous_step_count of the strategies that the run in previous_directory has. A damaged run sets none.
@@ -34,9 +42,8 @@ void read_previous_step_counts(const Path& previous_directory, std::span<Strateg
 
 // Reads the inputs of plan_layout from the machines, the tape and run_directory, which need not exist. An empty
 // cluster_file selects this machine. Throws InputError if the fault schedule or the cluster file does not suit the run.
-// select_host_machines describes machine_count.
 ClusterLayout prepare_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory,
-                             std::size_t machine_count);
+                             const MachineChoice& choice);
 
 // Returns `spec` without the strategies that are outside `batch`.
 RunSpec select_batch(RunSpec spec, StrategyBatch batch);

@@ -9,6 +9,7 @@
 #include "base/planted_bug.h"
 #include "cluster/agent/platform.h"
 #include "cluster/launcher/fault_schedule.h"
+#include "cluster/launcher/preflight/stored_tape_profile.h"
 #include "cluster/launcher/progress/profile_recorder.h"
 #include "cluster/launcher/progress/run_tracker.h"
 #include "cluster/launcher/progress/seal_tracker.h"
@@ -376,6 +377,7 @@ RunStatus run_cluster(const RunArchive& archive, const ClusterLayout& layout,
   if (layout.batch)
     print_diagnostic("Running {} strategies in batches of {}.\n", archive.get_spec().strategies.size(),
                      layout.batch->size);
+  if (!layout.tape_profile.empty()) write_tape_profile(archive.get_directory(), layout.tape_profile);
   const auto batches = std::make_shared<BatchLoop>(archive, layout, observer);
   RunStatus status = batches->run_batches(abandoned_disks);
   if (observer.on_finish) observer.on_finish([batches] { batches->release_run(); });

@@ -34,7 +34,9 @@ void DirectoryServer::handle_frame(ChannelServer::ChannelId channel_id, ByteSpan
 
 DirectoryReply DirectoryServer::answer_request(const DirectoryRequest& request) {
   if (const auto* query = std::get_if<CopyStateRequest>(&request)) {
-    const StreamLog& log = logs_[query->stream];
+    StreamLog& log = logs_[query->stream];
+    // A scan of a running replica flushes and reads its latest segments, and the last one may have the seal.
+    if (!log.state.is_seal_committed()) log = replica_.load_stream(query->stream);
     const StreamState& state = (log.state.is_seal_committed() ? log : reload_log(query->stream)).state;
     return CopyStateReply{state, replica_.scanner.is_shut_down(),
                           replica_.is_final && (state.is_sealed() || !replica_.is_unconfirmed(query->stream)),

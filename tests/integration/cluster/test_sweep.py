@@ -132,6 +132,18 @@ def test_interrupted_sweep_resumes(tmp_path):
     assert read_sweep(tmp_path)[1]["trader"]["run_count"] == 4
 
 
+def test_later_seeds_start_when_the_feed_is_journalled(tmp_path):
+    run = HeldRun(tmp_path)
+    command = write_sweep_spec(tmp_path, '[cluster]\ncallback_timeout = "1h"\n' + run.write_trader())
+    with start_program(*command, "--tapes", run.tape, "--seeds", 3, "--jobs", 3) as sweep:
+        try:
+            wait_until(lambda: len(list(tmp_path.glob("sweep/runs/*/*/status.bin"))) == 3)
+        finally:
+            run.release_strategies()
+        finish_program(sweep)
+    assert read_sweep(tmp_path)[1]["trader"]["run_count"] == 3
+
+
 def test_other_input_never_mixes_into_a_sweep(tmp_path, tapes):
     text = write_strategies(tmp_path, {"checker": CHECKER})
     command = write_sweep_spec(tmp_path, text)
@@ -171,8 +183,9 @@ def test_runs_divide_a_cluster_and_equal_local_runs(tmp_path, network, tapes):
     text = NOISY_ENVIRONMENT + QUOTERS.replace('["20us", "5ms"]', json.dumps([f"{delay}us" for delay in range(1, 9)]))
     text += write_strategies(tmp_path, {"held": HELD_AT_START.format(str(tmp_path / "hold"))})
     (tmp_path / "hold").touch()
-    runs = [tmp_path / "sweep/runs" / name / "seed-0" for name in ("monday.itch", "_b_tuesday.itch")]
-    with start_program(*write_sweep_spec(tmp_path, text), "--tapes", *tapes, "--cluster",
+    runs = [tmp_path / "sweep/runs/_b_tuesday.itch" / name for name in ("seed-0", "seed-1")]
+    # The second seed starts while the first is held.
+    with start_program(*write_sweep_spec(tmp_path, text), "--tapes", tapes[1], "--seeds", 2, "--cluster",
                        network.cluster_file) as sweep:
         try:
             wait_until(lambda: all((run / "status.bin").exists() and "startup_ms" in read_status(run)["counters"]
@@ -182,10 +195,34 @@ def test_runs_divide_a_cluster_and_equal_local_runs(tmp_path, network, tapes):
             (tmp_path / "hold").unlink()
         finish_program(sweep)
     assert (len(first_machines), len(second_machines), first_machines & second_machines) == (4, 4, set())
-    assert digest_exports(runs[1]) == digest_exports(run_spec(tmp_path, tapes[1], text))
+    assert digest_exports(runs[1]) == digest_exports(run_spec(tmp_path, tapes[1], text, "--seed", 1))
+    assert read_summary(runs[1])["run"]["tape"] == "seed-0"
+    assert len({(run / "tape-profile.bin").read_bytes() for run in runs}) == 1
 
 
-def test_machine_count_needs_a_cluster(tmp_path, tapes):
+def test_two_commands_with_a_machine_count_choose_other_machines(tmp_path, network, tapes):
+    network.start_machines(9, MACHINES)
+    text = NOISY_ENVIRONMENT + QUOTERS.replace('["20us", "5ms"]', json.dumps([f"{delay}us" for delay in range(1, 9)]))
+    text += write_strategies(tmp_path, {"held": HELD_AT_START.format(str(tmp_path / "hold"))})
+    spec, _ = write_spec(tmp_path, tapes[0], text)
+    command = ["run", spec, "--cluster", network.cluster_file]
+    assert "--start-on names machine10, which is not in the cluster file" in run_program(
+        *command, "--output", tmp_path / "refused", "--start-on", "machine10", expected_status=2).stderr
+    (tmp_path / "hold").touch()
+    launchers, machines = [], []
+    try:
+        for run in (tmp_path / "first", tmp_path / "second"):
+            launchers.append(start_program(*command, "--output", run, "--machines", 4))
+            wait_until(lambda: (run / "status.bin").exists() and "startup_ms" in read_status(run)["counters"])
+            machines.append(list_host_machines(run))
+    finally:
+        (tmp_path / "hold").unlink()
+    for launcher in launchers:
+        finish_program(launcher)
+    assert (len(machines[0]), len(machines[1]), machines[0] & machines[1]) == (4, 4, set())
+
+
+@pytest.mark.parametrize("option", ["--machines", "--start-on"])
+def test_choice_of_machines_needs_a_cluster(tmp_path, tapes, option):
     spec, run = write_spec(tmp_path, tapes[0], QUOTERS)
-    assert "--machines needs --cluster" in run_program("run", spec, "--output", run, "--machines", 4,
-                                                       expected_status=2).stderr
+    assert f"{option} needs --cluster" in run_program("run", spec, "--output", run, option, 4, expected_status=2).stderr

@@ -1,6 +1,7 @@
 #include "cluster/launcher/preflight/remote_tape.h"
 
 #include "cluster/agent/remote_task.h"
+#include "cluster/launcher/preflight/stored_tape_profile.h"
 #include "io/scheduling.h"
 #include "spec/tape_check.h"
 
@@ -30,7 +31,7 @@ Bytes answer_inspection(TapeInspectionRequest& request) {
   const StrategyErrors errors = find_tape_errors(spec);
   apply_default_shape(spec);
   Bytes output = encode_value(errors, spec.cluster.slice_messages);
-  for (const auto& [symbol, activity] : read_tape_profile(spec.tape_path)) Encoder(output).write(symbol, activity);
+  encode_tape_profile(read_tape_profile(spec.tape_path), output);
   return output;
 }
 
@@ -73,10 +74,7 @@ TapeInspection RemoteTape::inspect_tape(RunSpec& spec) const {
   Decoder decoder(output);
   reject_strategies(spec, decoder.read<StrategyErrors>());
   TapeInspection inspection{.slice_messages = decoder.read<std::uint32_t>()};
-  while (!decoder.is_at_end()) {
-    const auto symbol = decoder.read<std::string>();
-    decoder.read_into(inspection.profile[symbol]);
-  }
+  inspection.profile = decode_tape_profile(decoder);
   return inspection;
 }
 
