@@ -141,9 +141,9 @@ class ParityJob {
     std::vector<Endpoint> replicas;
     for (NodeIndex index = 0; index < count_replicas(deployment.get_launch_plan().setup); ++index)
       replicas.push_back(deployment.get_address(index)[0]);
-    const std::size_t rebuild_count = configuration.rebuilt_groups.size();
-    if (rebuild_count > 0 || std::ranges::count(replicas, 0, &Endpoint::port) < std::ssize(replicas))
-      firm_evaluator_.follow_replicas(deployment.get_run_key(), std::move(replicas), rebuild_count);
+    const AssignmentNumber rebuild_version = configuration.last_rebuild_version;
+    if (rebuild_version > 0 || std::ranges::count(replicas, 0, &Endpoint::port) < std::ssize(replicas))
+      firm_evaluator_.follow_replicas(deployment.get_run_key(), std::move(replicas), rebuild_version);
   }
 
   void evaluate_run() {

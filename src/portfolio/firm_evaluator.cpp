@@ -1,5 +1,6 @@
 #include "portfolio/firm_evaluator.h"
 
+#include "base/log.h"
 #include "base/parallel.h"
 #include "io/scheduling.h"
 #include "portfolio/firm_analysis.h"
@@ -34,12 +35,13 @@ FirmOutcome evaluate_firm(const RunArchive& archive) {
   }
 }
 
-void FirmEvaluator::follow_replicas(const SecretKey& key, std::vector<Endpoint> replicas, std::size_t rebuild_count) {
+void FirmEvaluator::follow_replicas(const SecretKey& key, std::vector<Endpoint> replicas,
+                                    std::uint32_t rebuild_version) {
   const RunSpec& spec = archive_.get_spec();
   // On the wall clock, its load would become part of the delays that `live` records.
   if (has_stopped_ || spec.clock == ClockMode::kWall || (!has_firm_limits(archive_) && spec.strategies.size() < 2))
     return;
-  const bool has_lost_records = std::exchange(rebuild_count_, rebuild_count) != rebuild_count;
+  const bool has_lost_records = std::exchange(rebuild_version_, rebuild_version) != rebuild_version;
   if (!analyses_.empty() && !has_lost_records) return analyses_.back().follower.set_replicas(std::move(replicas));
   if (!analyses_.empty()) analyses_.back().follower.leave_replicas(std::nullopt);
   Analysis& analysis = analyses_.emplace_back(spec.cluster, key);
@@ -65,7 +67,8 @@ FirmOutcome FirmEvaluator::finish_evaluation(const RunArchive& finished_run) {
     const FirmPortfolio portfolio = analyses_.back().portfolio.get();
     RunReader(finished_run).check_tape_hash();
     return make_outcome(portfolio);
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    log_info("the portfolio is computed again from the stored run: {}", error.what());
     return evaluate_firm(finished_run);
   }
 }

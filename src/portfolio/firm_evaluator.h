@@ -23,8 +23,8 @@ class FirmEvaluator {
   ~FirmEvaluator() { stop_following(); }
 
   // The first call starts the analysis. Later ones tell it where the replicas have moved. It starts again when
-  // rebuild_count rises, because the journal may have lost records that it has read.
-  void follow_replicas(const SecretKey& key, std::vector<Endpoint> replicas, std::size_t rebuild_count);
+  // rebuild_version changes, because the journal may have lost records that it has read.
+  void follow_replicas(const SecretKey& key, std::vector<Endpoint> replicas, std::uint32_t rebuild_version);
   // As evaluate_firm. It starts again if the analysis has failed.
   FirmOutcome finish_evaluation(const RunArchive& finished_run);
 
@@ -40,7 +40,7 @@ class FirmEvaluator {
 
   const RunArchive& archive_;
   std::list<Analysis> analyses_;  // All but the last have been stopped, and no caller waits for their threads.
-  std::size_t rebuild_count_ = 0;
+  std::uint32_t rebuild_version_ = 0;
   bool has_stopped_ = false;
 };
 

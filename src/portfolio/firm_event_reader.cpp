@@ -43,7 +43,6 @@ void FirmEventReader::read_entry(const SharedSymbols& symbols) {
 }
 
 void FirmEventReader::end_session(const SharedSymbols& symbols, const SessionEnd& end) {
-  if (is_running_ && end.recomputed_from_event) throw Error("session {} was recomputed while it was read", stream_);
   const SessionCoverage coverage = get_session_coverage(header_);
   deliver_reports(symbols, !end.halt || !coverage.is_replayable ? UINT64_MAX : end.halt->report_count.value_or(0));
   // A halt cancels the open orders.

@@ -3,6 +3,8 @@
 #include <ranges>
 
 #include "base/parallel.h"
+#include "cluster/controller/first_configuration.h"
+#include "cluster/controller/recomputation.h"
 #include "cluster/placement/placement.h"
 #include "journal/directory/directory_store.h"
 #include "telemetry/run_status.h"
@@ -38,6 +40,14 @@ bool has_quorum_of_answers(const PlacementQuery& query) {
   return placement.has_value();
 }
 
+// A voter that has left the cluster file is given up only after the other machines have had time to answer.
+bool has_voter_quorum(const PlacementQuery& query) {
+  const std::vector<MachineIndex>& voters = query.find_latest_launch().voters;
+  const auto has_answered = [&](MachineIndex voter) { return voter != kNoMachine && query.answers[voter]; };
+  return voters.empty() ||
+         (query.list_missing_voters().empty() && 2 * std::ranges::count_if(voters, has_answered) > std::ssize(voters));
+}
+
 }  // namespace
 
 RemoteJournal::RemoteJournal(const RunArchive& archive, const std::optional<StoredPlacement>& placement)
@@ -47,7 +57,7 @@ RemoteJournal::RemoteJournal(const RunArchive& archive, const std::optional<Stor
       groups_(archive.get_spec().cluster.get_stream_groups()),
       first_request_(make_read_request(archive.get_record())),
       placement_request_{archive.get_record().run_id, cluster_.machines, groups_.group_count * kGroupSize},
-      launch_(placement ? StoredLaunch{.placement = placement} : find_latest_launch(archive.get_directory())),
+      launch_(placement ? StoredLaunch{.placement = placement} : find_latest_launch(archive)),
       statuses_(placement_request_.replica_count, {.failure = "the replica's machine is not in the cluster file"}) {
   if (!launch_.placement)
     throw Error("{} has no {}, which locates its journal", archive.get_directory().string(), kPlacementFile);
@@ -99,7 +109,8 @@ void RemoteJournal::copy_streams(const Path& journal_directory) const {
   });
 }
 
-StoredLaunch RemoteJournal::find_latest_launch(const Path& directory) const {
+StoredLaunch RemoteJournal::find_latest_launch(const RunArchive& archive) {
+  const Path& directory = archive.get_directory();
   PlacementQuery query{read_launch_files(directory, cluster_.machines, placement_request_.replica_count)};
   // The launcher that saw the run finish has stored the last placement.
   if (const std::string state = read_run_status(directory).state; state == "finished" || state == "judging")
@@ -110,7 +121,20 @@ StoredLaunch RemoteJournal::find_latest_launch(const Path& directory) const {
       [&](MachineIndex machine, const AgentReply& reply) {
         if (const auto* stored = std::get_if<StoredLaunch>(&reply)) query.answers[machine] = *stored;
       },
-      [&](Duration elapsed) { return elapsed >= kQueryTimeout || has_quorum_of_answers(query); });
+      [&](Duration elapsed) {
+        return elapsed >= kQueryTimeout || (has_quorum_of_answers(query) && has_voter_quorum(query));
+      });
+  const std::vector<MachineIndex> missing_voters = query.list_missing_voters();
+  if (missing_voters.empty()) return query.find_latest_launch();
+  if (is_recomputable(archive.get_record())) {
+    throw Error(
+        "cannot tell which records of {} are current, because {}. Start `lomond node` there, resume the run, or "
+        "remove those machines from the cluster file",
+        directory.string(), explain_missing_voters(cluster_.machines, missing_voters));
+  }
+  // Such a run rebuilds a group only beside a survivor, which stores the placement, and replaces no commit.
+  const std::vector<NodeIndex> missing_replicas = query.list_missing_replicas({});
+  for (const NodeIndex replica : missing_replicas) uncertain_groups_.insert(replica / kGroupSize);
   return query.find_latest_launch();
 }
 
@@ -181,8 +205,8 @@ void RemoteJournal::compare_placement(const std::vector<NodeIndex>& replicas, co
   for (const NodeIndex replica : replicas) {
     current_replicas_.erase(replica);
     // An unrecovered replica may have returned to a machine that has an old directory of it.
-    if (!adopted_replicas_.contains(replica) && !has_moved(replica) &&
-        std::ranges::none_of(get_peers(replica), has_moved) &&
+    if (!adopted_replicas_.contains(replica) && !uncertain_groups_.contains(replica / kGroupSize) &&
+        !has_moved(replica) && std::ranges::none_of(get_peers(replica), has_moved) &&
         std::ranges::count(latest.unrecovered_replicas, replica) == 0)
       current_replicas_.insert(replica);
   }

@@ -14,7 +14,8 @@ namespace lomond {
 // While it lives, each reachable machine serves the files of its replicas. Any thread may call any member.
 class RemoteJournal {
  public:
-  // Without `placement`, it asks the machines for the latest one, unless the run has finished.
+  // Without `placement`, it asks the machines for the latest one, unless the run has finished. Throws Error if too
+  // few voters answer to rule out that they have replaced records.
   explicit RemoteJournal(const RunArchive& archive, const std::optional<StoredPlacement>& placement = std::nullopt);
 
   // Returns once each group has one reachable machine. Throws Error if a group has none.
@@ -29,7 +30,7 @@ class RemoteJournal {
   void copy_streams(const Path& journal_directory) const;
 
  private:
-  StoredLaunch find_latest_launch(const Path& directory) const;
+  StoredLaunch find_latest_launch(const RunArchive& archive);
   std::map<NodeIndex, MachineIndex> find_adopted_replicas(const Path& directory) const;
   void connect_machine(const MachineSpec& machine, const std::vector<NodeIndex>& replicas);
   void compare_placement(const std::vector<NodeIndex>& replicas, const StoredLaunch& stored);
@@ -44,6 +45,7 @@ class RemoteJournal {
   const StreamGroups groups_;
   AgentRequest first_request_;
   const FetchPlacement placement_request_;
+  std::set<std::size_t> uncertain_groups_;  // They may have been rebuilt elsewhere. find_latest_launch fills it.
   const StoredLaunch launch_;
   std::map<NodeIndex, MachineIndex> adopted_replicas_;
   std::set<NodeIndex> current_replicas_;  // See DirectoryServerStatus::is_current.

@@ -11,7 +11,7 @@ void add_ports(ConfigurationDraft& draft) {
   std::vector<NodeIndex> bound_nodes;
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
     const NodeAssignment& node = draft.nodes[index];
-    if (node.ports || node.machine == kNoMachine || find_peer_without_placement(draft, index)) continue;
+    if (node.ports || node.machine == kNoMachine || find_machine_without_placement(draft, index)) continue;
     if (draft.get_health(index).assignment != 0) {
       bound_nodes.push_back(index);
     } else if (draft.view.get_silence(node.machine) < 2 * kControlHeartbeatInterval) {

@@ -1,5 +1,8 @@
 #include "cluster/controller/first_configuration.h"
 
+#include <fmt/format.h>
+
+#include "base/planted_bug.h"
 #include "base/text/suggestion.h"
 #include "cluster/controller/membership_policy.h"
 #include "cluster/controller/node_policy.h"
@@ -36,6 +39,20 @@ void abandon_disk(ConfigurationDraft& draft, NodeIndex replica) {
                      draft.get_spec(replica).name);
   }
   move_replica(draft, replica, *target);
+}
+
+// The launcher may not have seen an earlier launch's rebuild, and nobody knows any more which sessions it affected.
+void inherit_rebuild(ConfigurationDraft& draft, const LaunchRequest& request) {
+  if (!request.missing_voters.empty() && draft.setup.can_recompute()) {
+    draft.add_incident(
+        explain_missing_voters(draft.setup.machines, request.missing_voters) + "; any such records are computed again",
+        true);
+  }
+  if (request.last_rebuild_version == 0 || is_bug_planted("forget_rebuild_of_earlier_launch")) return;
+  draft.last_rebuild_version = request.last_rebuild_version;
+  for (const NodeSpec& node : draft.setup.topology) {
+    for (const SessionAssignment session : node.sessions) draft.session_rebuilds.push_back({session, draft.version});
+  }
 }
 
 void rebuild_groups(ConfigurationDraft& draft, const LaunchRequest& request) {
@@ -128,6 +145,14 @@ std::string explain_missing_replicas(const LaunchSetup& setup, const LaunchReque
       describe_replica(replica), remedy);
 }
 
+std::string explain_missing_voters(const std::vector<MachineSpec>& machines,
+                                   const std::vector<MachineIndex>& missing_voters) {
+  std::vector<std::string_view> names;
+  for (const MachineIndex voter : missing_voters) names.push_back(machines[voter].name);
+  return fmt::format("the voters {} do not answer, and may have continued the run on other disks",
+                     fmt::join(names, ", "));
+}
+
 Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchRequest& request) {
   ClusterView view;
   ConfigurationDraft draft(setup, view, {.version = get_first_assignment(request.launch) - 1});
@@ -147,6 +172,7 @@ Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchReq
     if (!request.stored) place_new_replica(draft, replica, request.unwritable_machines);
     if (request.abandoned_replicas.contains(replica)) abandon_disk(draft, replica);
   }
+  inherit_rebuild(draft, request);
   if (setup.streams) rebuild_groups(draft, request);
   evacuate_machines(draft);
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {

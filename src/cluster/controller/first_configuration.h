@@ -16,6 +16,8 @@ struct LaunchRequest {
   bool is_tape_journalled = false;             // If so, the sequencer needs no machine.
   std::set<MachineIndex> unwritable_machines;  // They have joined, but could not store the launch's number.
   std::set<NodeIndex> damaged_replicas;        // Peers of abandoned ones that may lack commits.
+  AssignmentNumber last_rebuild_version = 0;   // Of earlier launches.
+  std::vector<MachineIndex> missing_voters;    // See PlacementQuery::list_missing_voters.
 };
 
 // disk_names holds the values of --abandon-disk. The result includes the replicas whose machines have left the cluster
@@ -26,6 +28,10 @@ std::set<NodeIndex> find_abandoned_replicas(const LaunchSetup& setup, const std:
 // Says why a launch cannot start without the machines of missing_replicas, which is not empty, and what helps.
 std::string explain_missing_replicas(const LaunchSetup& setup, const LaunchRequest& request,
                                      const std::vector<NodeIndex>& missing_replicas);
+
+// Says that missing_voters, which is not empty, may have continued the run.
+std::string explain_missing_voters(const std::vector<MachineSpec>& machines,
+                                   const std::vector<MachineIndex>& missing_voters);
 
 // Throws Error if the machines that have joined cannot run it.
 Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchRequest& request);

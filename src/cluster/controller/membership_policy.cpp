@@ -45,7 +45,11 @@ void choose_voters(ConfigurationDraft& draft) {
 }
 
 void replace_voters(ConfigurationDraft& draft) {
-  if (!draft.former_voters.empty()) return draft.former_voters.clear();
+  if (!draft.former_voters.empty()) {
+    // A reader that knows only the former voters must learn the new ones from them.
+    if (draft.is_stored_by_voters(draft.placement_version)) draft.former_voters.clear();
+    return;
+  }
   const auto is_gone = [&](MachineIndex voter) {
     const Exclusion exclusion = draft.machines[voter].exclusion;
     return exclusion == Exclusion::kLeaving || exclusion >= Exclusion::kSilent;
@@ -54,6 +58,7 @@ void replace_voters(ConfigurationDraft& draft) {
   const std::vector<MachineIndex> candidates = list_voter_candidates(draft);
   if (candidates.empty()) return;
   draft.former_voters = draft.voters;
+  draft.placement_version = draft.version;
   std::size_t removed_count = 0;
   std::erase_if(draft.voters,
                 [&](MachineIndex voter) { return is_gone(voter) && ++removed_count <= candidates.size(); });

@@ -16,11 +16,22 @@ constexpr LaunchNumber kMinorityLaunchInterval = 16;
 
 }  // namespace
 
+StoredLaunch make_stored_launch(const LaunchSetup& setup, const Configuration& configuration) {
+  const bool can_rebuild = setup.streams && configuration.phase == RunPhase::kRunning;
+  return {.version = configuration.placement_version,
+          .placement = configuration.get_placement(setup),
+          .last_rebuild_version = configuration.last_rebuild_version,
+          .voters = can_rebuild ? configuration.voters : std::vector<MachineIndex>()};
+}
+
 bool must_store_placement(const LaunchSetup& setup, const Configuration& configuration, MachineIndex machine) {
   const bool is_unchanged =
       configuration.placement_version % kAssignmentsPerLaunch == 0 && configuration.unrecovered_replicas.empty();
   // Two abandoned disks that return would be a quorum for a launch or a reader that reaches no other machine.
   if (!configuration.rebuilt_groups.empty()) return true;
+  if (!configuration.former_voters.empty() &&
+      std::ranges::count(configuration.voters, machine) + std::ranges::count(configuration.former_voters, machine) > 0)
+    return true;
   return !is_unchanged && std::ranges::count(configuration.get_placement(setup).machines, machine) > 0;
 }
 
@@ -36,6 +47,17 @@ LaunchNumber PlacementQuery::find_last_number() const {
   LaunchNumber number = get_launch_number(find_latest_launch().version);
   for (const std::optional<StoredLaunch>& answer : answers) number = std::max(number, answer ? answer->last_number : 0);
   return number;
+}
+
+std::vector<MachineIndex> PlacementQuery::list_missing_voters(const std::set<MachineIndex>& abandoned_machines) const {
+  const StoredLaunch& latest = find_latest_launch();
+  std::vector<MachineIndex> missing_voters = latest.voters;
+  std::erase_if(missing_voters, [&](MachineIndex voter) {
+    return voter == kNoMachine || abandoned_machines.contains(voter) ||
+           (answers[voter] && answers[voter]->last_number >= get_launch_number(latest.version));
+  });
+  if (2 * missing_voters.size() <= latest.voters.size()) missing_voters.clear();
+  return missing_voters;
 }
 
 std::vector<NodeIndex> PlacementQuery::list_missing_replicas(const std::set<NodeIndex>& abandoned_replicas) const {

@@ -29,10 +29,17 @@ struct StoredLaunch {
   bool has_run_files = true;     // False if the machine has lost or deleted the files that it got when it joined.
   bool is_number_stored = true;  // False if last_number is only in the machine's memory.
   std::vector<StoredReplica> replicas;  // Those that have a directory there.
+  AssignmentNumber last_rebuild_version = 0;
+  // Those that could rebuild a group after `version`, so none once the launch has ended. kNoMachine stands for one that
+  // has left the cluster file.
+  std::vector<MachineIndex> voters;
 };
 
+// Returns the fields that an output directory or a machine stores for `configuration`.
+StoredLaunch make_stored_launch(const LaunchSetup& setup, const Configuration& configuration);
+
 // Returns whether the machine has a replica, and the placement is not merely that of the previous launch.
-// After a rebuild, every machine stores it.
+// After a rebuild, every machine stores it, and while the voters change, the old and the new ones do.
 bool must_store_placement(const LaunchSetup& setup, const Configuration& configuration, MachineIndex machine);
 
 struct PlacementQuery {
@@ -42,6 +49,10 @@ struct PlacementQuery {
   // The output directory's is older than the machines' if replicas moved while no launcher ran.
   const StoredLaunch& find_latest_launch() const;
   LaunchNumber find_last_number() const;
+  // Returns the voters of the latest placement that have not answered with their files, or nothing if they are no
+  // majority. Such a majority may have rebuilt a group since, whose former disks then have replaced records.
+  // Voters that the operator has abandoned, or removed from the cluster file, count as present.
+  std::vector<MachineIndex> list_missing_voters(const std::set<MachineIndex>& abandoned_machines = {}) const;
   // Returns the replicas of the latest placement whose machines have not answered, except abandoned ones. If there are
   // none, and no group has two abandoned ones, then no replica has started under a later placement.
   std::vector<NodeIndex> list_missing_replicas(const std::set<NodeIndex>& abandoned_replicas) const;

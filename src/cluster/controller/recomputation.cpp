@@ -61,12 +61,16 @@ void restart_feed_nodes(ConfigurationDraft& draft, bool has_survivor) {
 
 }  // namespace
 
+bool is_recomputable(const RunRecord& record) {
+  return record.kind == RunKind::kParity && record.spec.clock != ClockMode::kWall;
+}
+
 StreamLayout make_stream_layout(const RunRecord& record) {
   const RunSpec& spec = record.spec;
   // Imported predictions are in the groups of their sessions.
   const ClusterShape& shape = spec.cluster;
   StreamLayout layout{shape.prediction_directory.empty() ? shape.count_shared_groups() : shape.journal_groups};
-  layout.is_recomputable = record.kind == RunKind::kParity && spec.clock != ClockMode::kWall;
+  layout.is_recomputable = is_recomputable(record);
   const StreamGroups groups = shape.get_stream_groups();
   for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
     auto& first_groups = layout.first_groups.emplace_back();
@@ -130,6 +134,7 @@ void restart_group_users(ConfigurationDraft& draft, std::uint32_t group_index, M
     draft.session_rebuilds.push_back({{path, strategy_index}, draft.version});
   }
   draft.rebuilt_groups.push_back(group_index);
+  draft.last_rebuild_version = draft.placement_version = draft.version;
   draft.add_incident(
       fmt::format("journal group {} may have lost commits, so its sessions{} continue from the remaining records",
                   group_index, has_feed ? " and the sequencer" : ""),

@@ -5,6 +5,8 @@
 
 namespace lomond {
 
+// Returns whether all records of the run follow from the tape and the seed.
+bool is_recomputable(const RunRecord& record);
 StreamLayout make_stream_layout(const RunRecord& record);
 
 // Adds the groups to which each session may move its stream under this configuration, so it must see every version.

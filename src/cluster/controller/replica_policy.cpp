@@ -253,15 +253,19 @@ bool try_moving_replica(ConfigurationDraft& draft, NodeIndex replica) {
   return true;
 }
 
-std::optional<NodeIndex> find_peer_without_placement(const ConfigurationDraft& draft, NodeIndex index) {
+std::optional<MachineIndex> find_machine_without_placement(const ConfigurationDraft& draft, NodeIndex index) {
   // A local run has one placement, which its launcher has flushed.
   if (draft.setup.is_local || has_recovered(draft, index) || is_bug_planted("start_before_placement_flush"))
     return std::nullopt;
+  const auto get_saved_version = [&](MachineIndex machine) {
+    return draft.view.machines[machine].health.saved_placement_version;
+  };
   for (const NodeIndex peer : get_peers(index)) {
-    if (draft.view.machines[draft.nodes[peer].machine].health.saved_placement_version < draft.placement_version)
-      return peer;
+    if (get_saved_version(draft.nodes[peer].machine) < draft.placement_version) return draft.nodes[peer].machine;
   }
-  return std::nullopt;
+  if (!draft.nodes[index].accepts_lost_commits || draft.is_stored_by_voters(draft.last_rebuild_version))
+    return std::nullopt;
+  return std::ranges::min(draft.voters, {}, get_saved_version);
 }
 
 bool is_group_unreachable(const ConfigurationDraft& draft, NodeIndex replica) {
@@ -297,13 +301,13 @@ void ReplicaPolicy::repair_groups(ConfigurationDraft& draft) {
     if (is_replica_lost(draft, replica) || draft.get_health(replica).has_failed()) check_peers(draft, replica);
     if (find_replica_outage(draft, replica) != nullptr) check_blocked_peers(draft, replica);
     check_quorum(draft, replica);
-    const std::optional<NodeIndex> peer = find_peer_without_placement(draft, replica);
-    if (peer &&
-        peers_without_placement_.observe_condition(*peer, draft.view.now) > draft.setup.timeouts.get_long_timeout()) {
+    const std::optional<MachineIndex> machine = find_machine_without_placement(draft, replica);
+    if (machine && machines_without_placement_.observe_condition(*machine, draft.view.now) >
+                       draft.setup.timeouts.get_long_timeout()) {
       draft.end_run(
           RunPhase::kFailed,
           fmt::format("{} cannot start, because machine {} cannot write {}; repair its disk and repeat the command",
-                      draft.get_spec(replica).name, draft.get_machine_name(*peer), kPlacementFile));
+                      draft.get_spec(replica).name, draft.setup.machines[*machine].name, kPlacementFile));
     }
   }
   move_replica_to_sessions(draft);

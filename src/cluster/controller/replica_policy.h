@@ -17,9 +17,10 @@ void move_replica(ConfigurationDraft& draft, NodeIndex replica, MachineIndex tar
 void accept_lost_commits(ConfigurationDraft& draft, NodeIndex replica);
 // Calls move_replica if there is a target and both peers are ready, or the group is new. Returns whether it did.
 bool try_moving_replica(ConfigurationDraft& draft, NodeIndex replica);
-// For a replica that has moved and not recovered, returns a peer whose machine has not flushed the placement. The
-// replica must not start until there is none, because launches and readers learn of the move from those machines.
-std::optional<NodeIndex> find_peer_without_placement(const ConfigurationDraft& draft, NodeIndex index);
+// For a replica that has moved and not recovered, returns the machine of a peer that has not flushed the placement, or
+// after a rebuild a voter, unless most voters have. The replica must not start until there is none, because launches
+// and readers learn of the move from those machines.
+std::optional<MachineIndex> find_machine_without_placement(const ConfigurationDraft& draft, NodeIndex index);
 
 // Returns whether the run must wait for a rebuild of the replica's group, none of whose machines answers.
 bool is_group_unreachable(const ConfigurationDraft& draft, NodeIndex replica);
@@ -37,7 +38,7 @@ class ReplicaPolicy {
 
   ConditionTimer<NodeIndex> awaited_replicas_;
   ConditionTimer<NodeIndex> blocked_replicas_;
-  ConditionTimer<NodeIndex> peers_without_placement_;
+  ConditionTimer<MachineIndex> machines_without_placement_;
   AssignmentNumber visited_version_ = 0;  // Its draft has no further GroupVisit.
   Timestamp loss_time_ = kNever;          // When the first machine fell silent whose replica has no full copy again.
 };

@@ -173,6 +173,15 @@ class ClusterDeployment final : public Deployment {
     return find_abandoned_replicas(plan_.setup, query_.find_latest_launch().placement, arguments_.abandoned_disks);
   }
 
+  std::set<MachineIndex> list_abandoned_machines() const {
+    std::set<MachineIndex> machines;
+    for (MachineIndex machine = 0; machine < plan_.setup.machines.size(); ++machine) {
+      if (std::ranges::count(arguments_.abandoned_disks, plan_.setup.machines[machine].name) > 0)
+        machines.insert(machine);
+    }
+    return machines;
+  }
+
   // A group cannot start without the machine of any of its replicas, so these machines get the long timeout.
   bool is_required(MachineIndex machine, const std::optional<StoredPlacement>& placement) const {
     return placement && std::ranges::count(placement->machines, machine) > 0 &&
@@ -206,13 +215,17 @@ class ClusterDeployment final : public Deployment {
     };
     if (plan_.number != 0 && std::ranges::any_of(query_.answers, has_closed_launch))
       throw Error("another command has ended or resumed the run");
-    request_ = {query_.choose_launch_number(plan_.number, can_recompute()),
-                {},
-                plan_.planned_machines,
-                query_.find_latest_launch().placement,
-                list_abandoned_replicas(),
-                get_configuration().is_tape_journalled};
+    const StoredLaunch& latest = query_.find_latest_launch();
+    const bool has_missed_rebuild = latest.last_rebuild_version != get_configuration().last_rebuild_version;
+    request_ = {.launch = query_.choose_launch_number(plan_.number, can_recompute()),
+                .planned_machines = plan_.planned_machines,
+                .stored = latest.placement,
+                .abandoned_replicas = list_abandoned_replicas(),
+                .is_tape_journalled = get_configuration().is_tape_journalled && !has_missed_rebuild,
+                .last_rebuild_version = latest.last_rebuild_version,
+                .missing_voters = query_.list_missing_voters(list_abandoned_machines())};
     // A join request ends the launch that may be running, so these checks precede it.
+    require_voters();
     if (!can_recompute()) abandon_dispensable_disks();
     require_replicas();
     if (request_.stored)
@@ -228,6 +241,15 @@ class ClusterDeployment final : public Deployment {
     // An earlier launch can move replicas until their peers' machines have left it, so the query is repeated.
     for (const MachineIndex machine : joining_machines_) send_request(machine, watch_request_);
     start_step(Step::kJoin);
+  }
+
+  // An abandoned disk may be the survivor of a rebuild, and the only one of its group whose machine knows of that.
+  void require_voters() {
+    if (plan_.setup.can_recompute() || request_.abandoned_replicas.empty() || request_.missing_voters.empty()) return;
+    fail_launch(
+        fmt::format("abandoning a disk could lose commits, because {}. Start them, or name them with "
+                    "--abandon-disk too",
+                    explain_missing_voters(plan_.setup.machines, request_.missing_voters)));
   }
 
   void abandon_dispensable_disks() {
@@ -304,7 +326,9 @@ class ClusterDeployment final : public Deployment {
   void start_launch() {
     join_request_ = {};
     query_.own = query_.find_latest_launch();
-    if (encode_value(query_.own.placement) != encode_value(request_.stored)) return repeat_query();
+    if (encode_value(query_.own.placement) != encode_value(request_.stored) ||
+        query_.own.last_rebuild_version != request_.last_rebuild_version)
+      return repeat_query();
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
       request_.incarnations.push_back(machines_[machine].incarnation);
       if (!has_joined(machine)) query_.answers[machine].reset();

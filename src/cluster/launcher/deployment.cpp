@@ -106,7 +106,9 @@ void Deployment::adopt_configuration(const Configuration& configuration) {
   const bool is_first = configuration_.version == 0;
   configuration_ = configuration;
   plan_.update_machines(configuration);
-  if (saved_placement_version_ == configuration.placement_version) return;
+  // Readers need not ask the voters of a launch that has ended.
+  const bool has_ended = configuration.phase != RunPhase::kRunning && plan_.setup.streams;
+  if (saved_placement_version_ == configuration.placement_version && !has_ended) return;
   try {
     write_launch_files(arguments_.archive.get_directory(), plan_.setup, configuration);
     saved_placement_version_ = configuration.placement_version;

@@ -126,8 +126,14 @@ class Launcher {
       const Duration elapsed = get_monotonic_time() - start_time;
       if (!has_journal_quorum(running_machines))
         timeout = std::min(timeout, 2 * elapsed + setup_.timeouts.get_silence_timeout());
-      return running_machines.empty() || elapsed >= timeout;
+      return (running_machines.empty() && !awaits_last_configuration(elapsed)) || elapsed >= timeout;
     });
+  }
+
+  // Without it, readers must ask the voters whether the launch has continued.
+  bool awaits_last_configuration(Duration elapsed) const {
+    return setup_.streams && configuration_.version != 0 && configuration_.phase == RunPhase::kRunning &&
+           elapsed < setup_.timeouts.get_suspicion_timeout();
   }
 
   std::set<MachineIndex> list_running_machines() const {
@@ -185,7 +191,7 @@ class Launcher {
 
   void follow_run() {
     const LaunchNumber launch_number = get_launch_number(configuration_.version);
-    if (std::exchange(launch_number_, launch_number) != launch_number) incident_count_ = rebuild_count_ = 0;
+    if (std::exchange(launch_number_, launch_number) != launch_number) incident_count_ = 0;
     for (; incident_count_ < configuration_.incidents.size(); ++incident_count_) {
       publisher_.clear_progress_line();
       log_info("{}", configuration_.incidents[incident_count_].text);
@@ -201,7 +207,7 @@ class Launcher {
 
   void announce_sealed_strategies() {
     // Any verdict may have read the feed in the rebuilt group, so all are revoked.
-    if (std::exchange(rebuild_count_, configuration_.rebuilt_groups.size()) < configuration_.rebuilt_groups.size()) {
+    if (std::exchange(rebuild_version_, configuration_.last_rebuild_version) != configuration_.last_rebuild_version) {
       seals_.revoke_seals(configuration_.session_rebuilds);
       if (is_bug_planted("trust_seals_from_before_rebuild")) seals_.accept_revoked_seals();
       observer_.on_seals_revoked();
@@ -299,7 +305,7 @@ class Launcher {
   RunStatus status_;  // Of this launch.
   LaunchNumber launch_number_ = 0;
   std::size_t incident_count_ = 0;
-  std::size_t rebuild_count_ = 0;
+  AssignmentNumber rebuild_version_ = 0;
   NodeIndex started_node_count_ = 0;
   AssignmentNumber observed_version_ = 0;
   AssignmentNumber ready_version_ = 0;  // The last configuration whose nodes were all ready.

@@ -73,7 +73,7 @@ def test_verdicts_describe_the_recomputed_sessions(network, tmp_path):
                            for line in verdicts_file.read_text().splitlines(keepends=True)))
     early_verdicts = json.loads(verdicts_file.read_text())
     (tmp_path / "hold").unlink()
-    finish_program(launcher)
+    assert "the portfolio is computed again" not in finish_program(launcher).stderr
     strategies = read_summary(output_directory)["strategies"]
     assert export_rows(output_directory, "live", "outputs", "early") == []
     assert early_verdicts == strategies[0]

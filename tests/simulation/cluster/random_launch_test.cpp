@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "tests/simulation/cluster/incidents.h"
 #include "tests/simulation/cluster/simulated_launch.h"
 #include "tests/support/seeds.h"
 
@@ -126,7 +127,7 @@ std::vector<std::string> simulate_random_launch(std::uint64_t seed) {
   if (latest.counters.sessions_handed_over > 0) situations.emplace_back("handed_over");
   if (!latest.added_machines.empty()) situations.emplace_back("added_machine");
   if (latest.voters != first_voters) situations.emplace_back("replaced_voter");
-  if (latest.placement_version != get_first_assignment(1)) situations.emplace_back("moved_replica");
+  if (has_moved_replica(latest)) situations.emplace_back("moved_replica");
   return situations;
 }
 

@@ -171,7 +171,7 @@ struct Configuration {
   std::vector<SessionMove> moves;
   std::vector<SessionAssignment> pinned_sessions;  // A successor did not reproduce them, so they move only by force.
   std::vector<NodeIndex> unrecovered_replicas;     // Moved to another disk, and not ready since.
-  AssignmentNumber placement_version = 0;          // The last version that changed the result of get_placement.
+  AssignmentNumber placement_version = 0;          // The last version that changed get_placement or the voters.
   bool is_tape_journalled = false;
   std::vector<Annotation> incidents;  // See ConfigurationDraft::add_incident.
   ControlCounters counters;
@@ -179,6 +179,7 @@ struct Configuration {
   std::vector<GroupVisit> visited_groups;     // Sorted. Only with LaunchSetup::streams.
   std::vector<std::uint32_t> rebuilt_groups;  // Their streams may have lost commits.
   std::vector<SessionRebuild> session_rebuilds;
+  AssignmentNumber last_rebuild_version = 0;  // Also of earlier launches.
 
   const NodeSpec& get_spec(const LaunchSetup& setup, NodeIndex index) const {
     return index < setup.topology.size() ? setup.topology[index] : added_nodes.at(index - setup.topology.size());

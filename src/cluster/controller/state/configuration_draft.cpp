@@ -52,6 +52,11 @@ bool ConfigurationDraft::can_leave_as_planned(NodeIndex index) const {
   return spec.role != Role::kHost || !has_dependent_steps(spec.path) || get_health(index).is_done;
 }
 
+bool ConfigurationDraft::is_stored_by_voters(AssignmentNumber min_version) const {
+  return is_quorum(
+      [&](MachineIndex voter) { return view.machines[voter].health.saved_placement_version >= min_version; });
+}
+
 void ConfigurationDraft::assign_node(NodeIndex index, MachineIndex machine) {
   nodes[index].is_planned = machine != nodes[index].machine && can_leave_as_planned(index);
   nodes[index].machine = machine;

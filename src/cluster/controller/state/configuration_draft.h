@@ -26,6 +26,8 @@ class ConfigurationDraft : public Configuration {
   }
   // By machine: whether it is unresponsive, or has an exclusion beyond max_exclusion.
   std::vector<bool> list_unavailable_machines(Exclusion max_exclusion = Exclusion::kNone) const;
+  // Returns whether a quorum of the voters has flushed the placement of min_version, or a later one.
+  bool is_stored_by_voters(AssignmentNumber min_version) const;
   // These two are arguments for placement/placement.h.
   std::vector<NodeSpec> list_specs() const;
   std::vector<MachineIndex> list_node_machines() const;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/log.h"
+#include "tests/simulation/cluster/incidents.h"
 #include "tests/simulation/cluster/control_plane/simulated_deployment.h"
 #include "tests/support/seeds.h"
 
@@ -82,7 +83,7 @@ class RandomDeployment {
                {"forced_move", counters.sessions_moved > 0},
                {"new_controller", counters.controller_changes > 0},
                {"added_machine", !deployment_.configuration.added_machines.empty()},
-               {"moved_replica", deployment_.configuration.placement_version % kAssignmentsPerLaunch != 0},
+               {"moved_replica", has_moved_replica(deployment_.configuration)},
                {"rebuilt_group", !deployment_.configuration.rebuilt_groups.empty()}}) {
         if (has_occurred) situations.insert(name);
       }
@@ -440,7 +441,7 @@ TEST_F(ControlPlaneTest, ThousandMachinesSurviveLossesDeparturesAndADeadLauncher
   EXPECT_EQ(last.counters.machines_excluded, lost_machines.size());
   EXPECT_GT(last.counters.sessions_moved, 0);
   EXPECT_GT(last.counters.sessions_handed_over, 0);
-  EXPECT_GT(last.placement_version, get_first_assignment(1));
+  EXPECT_TRUE(has_moved_replica(last));
   EXPECT_EQ(last.added_machines.size(), 1);
 }
 

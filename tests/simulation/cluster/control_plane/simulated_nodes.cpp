@@ -10,15 +10,15 @@ class MemoryStorage final : public RunStorage {
   explicit MemoryStorage(SimulatedDisk& disk) : disk_(disk) {}
 
   StoredLaunch read_launch(const FetchPlacement& query) const override {
-    StoredLaunch stored{.version = disk_.placement_version,
-                        .last_number = disk_.joined_launch,
-                        .has_run_files = disk_.joined_launch != 0};
-    if (disk_.placement_version == 0) return stored;
-    stored.placement = {.unrecovered_replicas = disk_.unrecovered_replicas};
-    for (const std::string& name : disk_.replica_machines) {
-      const auto machine = std::ranges::find(query.machines, name, &MachineSpec::name);
-      stored.placement->machines.push_back(machine == query.machines.end() ? kNoMachine
-                                                                           : machine - query.machines.begin());
+    StoredLaunch stored = disk_.launch;
+    stored.last_number = disk_.joined_launch;
+    stored.has_run_files = disk_.joined_launch != 0;
+    if (!stored.placement) return stored;
+    for (std::vector<MachineIndex>* indices : {&stored.placement->machines, &stored.voters}) {
+      for (MachineIndex& index : *indices) {
+        const auto machine = std::ranges::find(query.machines, disk_.machines[index].name, &MachineSpec::name);
+        index = machine == query.machines.end() ? kNoMachine : machine - query.machines.begin();
+      }
     }
     return stored;
   }
@@ -33,11 +33,8 @@ class MemoryStorage final : public RunStorage {
 
   void store_placement(const LaunchSetup& setup, const Configuration& configuration) override {
     if (disk_.is_full) throw Error("the disk is full");
-    disk_.placement_version = configuration.placement_version;
-    disk_.unrecovered_replicas = configuration.unrecovered_replicas;
-    disk_.replica_machines.clear();
-    for (const MachineIndex machine : configuration.get_placement(setup).machines)
-      disk_.replica_machines.push_back(setup.machines[machine].name);
+    disk_.launch = make_stored_launch(setup, configuration);
+    disk_.machines = setup.machines;
   }
 
   void prepare_replica(const NodeSpec& spec, const NodeAssignment& node) override {
@@ -239,7 +236,7 @@ class SimulatedRunner final : public NodeRunner {
     run_.groups[group_index].commit_count = kept_count;
     const auto truncate_stream = [&](SimulatedRun::Stream& stream) {
       if (stream.group_index == group_index)
-        std::erase_if(stream.commits, [&](std::uint64_t commit) { return commit > kept_count; });
+        stream.lost_commit_count += std::erase_if(stream.commits, [&](std::uint64_t commit) { return commit > kept_count; });
     };
     truncate_stream(run_.tape);
     for (auto& [session, stream] : run_.sessions) truncate_stream(stream);
@@ -368,7 +365,9 @@ bool SimulatedRun::is_strategy_sealed(std::uint32_t strategy_index) const {
 std::vector<std::vector<std::uint64_t>> SimulatedRun::list_commits(std::uint32_t strategy_index) const {
   std::vector<std::vector<std::uint64_t>> commits;
   for (const auto& [session, stream] : sessions) {
-    if (session.strategy_index == strategy_index) commits.push_back(stream.commits);
+    if (session.strategy_index != strategy_index) continue;
+    // A recomputed stream can get the same commit numbers again.
+    commits.emplace_back(stream.commits).push_back(stream.lost_commit_count);
   }
   return commits;
 }

@@ -15,9 +15,8 @@ struct SimulatedReplicaDisk {
 struct SimulatedDisk {
   bool is_full = false;  // It stores no launch number and no placement.
   LaunchNumber joined_launch = 0;
-  AssignmentNumber placement_version = 0;
-  std::vector<std::string> replica_machines;
-  std::vector<NodeIndex> unrecovered_replicas;
+  StoredLaunch launch;
+  std::vector<MachineSpec> machines;  // To which `launch` refers.
   std::map<NodeIndex, SimulatedReplicaDisk> replicas;
 };
 
@@ -32,6 +31,7 @@ class SimulatedRun {
     std::uint32_t group_index = 0;
     AssignmentNumber fence = 0;
     std::vector<std::uint64_t> commits;  // The group's commit_count after each record.
+    std::size_t lost_commit_count = 0;
   };
 
   struct Group {
@@ -47,7 +47,7 @@ class SimulatedRun {
                                            Machine::EventHandler on_event);
   bool is_sealed(const Stream& stream) const { return stream.commits.size() == record_count; }
   bool is_strategy_sealed(std::uint32_t strategy_index) const;
-  // Returns the commits of each of its sessions.
+  // Returns the commits of each of its sessions, followed by the number of its lost ones.
   std::vector<std::vector<std::uint64_t>> list_commits(std::uint32_t strategy_index) const;
   std::size_t count_hosts(std::uint32_t address) const;
   // Of the process with the latest assignment.

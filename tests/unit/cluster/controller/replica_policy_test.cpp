@@ -39,6 +39,7 @@ class ReplicaPolicyTest : public testing::Test {
         add_node({"", Role::kHost, index, path, {{path, index}}, is_live}, (index + (is_live ? 0 : 3)) % kWorkerCount);
     }
     configuration_.machines.assign(setup_.machines.size(), {.incarnation = 1});
+    configuration_.voters = {kHead};
     healths_.resize(setup_.machines.size());
     controller_.emplace(setup_, 0);
     run_for(kSecond);
@@ -62,7 +63,7 @@ class ReplicaPolicyTest : public testing::Test {
 
   MachineHealth make_health(MachineIndex machine) const {
     MachineHealth health = healths_[machine];
-    health.saved_placement_version = configuration_.placement_version;
+    if (!unwritable_machines_.contains(machine)) health.saved_placement_version = configuration_.placement_version;
     for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
       const NodeAssignment& node = configuration_.nodes[index];
       if (node.machine != machine) continue;
@@ -112,6 +113,7 @@ class ReplicaPolicyTest : public testing::Test {
   std::optional<Controller> controller_;
   std::vector<MachineHealth> healths_;
   Indices dead_machines_;
+  Indices unwritable_machines_;
   Indices recovering_replicas_;
   Indices done_nodes_;
   std::map<MachineIndex, Duration> disk_waits_;  // Of the machine's replicas.
@@ -174,6 +176,33 @@ TEST_F(ReplicaPolicyTest, RebuildsAGroupAtOnceAndRestartsOnlyTheFollowersOfItsWr
   expect_three_copies();
   EXPECT_TRUE(list_group_machines(1).contains(5));
   EXPECT_EQ(list_rebuilt_groups(), Indices{1});
+}
+
+TEST_F(ReplicaPolicyTest, RebuiltGroupStartsOnlyAfterMostVotersHaveStoredThePlacement) {
+  setup_.machines.push_back(setup_.machines[kHead]);
+  configuration_.machines.push_back({.incarnation = 1});
+  healths_.emplace_back();
+  controller_.emplace(setup_, now_);
+  configuration_.voters = {0, kHead, kHead + 1};
+  unwritable_machines_ = {kHead, kHead + 1};
+  dead_machines_ = {3, 4};
+  run_for(5 * kSecond);
+  EXPECT_EQ(list_rebuilt_groups(), Indices{1});
+  EXPECT_FALSE(configuration_.nodes[3].ports || configuration_.nodes[4].ports);
+  unwritable_machines_ = {kHead};
+  run_for(kSecond);
+  expect_three_copies();
+}
+
+TEST_F(ReplicaPolicyTest, FormerVotersStayUntilMostOfThemHaveStoredTheNewOnes) {
+  configuration_.voters = {0, 4, kHead};
+  unwritable_machines_ = {kHead};
+  dead_machines_ = {4};
+  run_for(5 * kSecond);
+  EXPECT_EQ(configuration_.former_voters, (std::vector<MachineIndex>{0, 4, kHead}));
+  unwritable_machines_ = {};
+  run_for(kSecond);
+  EXPECT_TRUE(configuration_.former_voters.empty());
 }
 
 TEST_F(ReplicaPolicyTest, WriterThatOutlivesARebuildChecksItsSealsBeforeTheRunEnds) {

@@ -1,6 +1,5 @@
 """A disk that a rebuild has abandoned never counts again."""
 
-from expected_failure import check_setup, expect_failure
 from harness import run_program, wait_until
 from integration.cluster.test_recomputed_verdicts import start_until_first_verdict
 
@@ -14,22 +13,29 @@ machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]", zone = "a", roles
 """
 
 
-@expect_failure("neither the output directory nor an abandoned disk knows of the rebuild")
 def test_reader_that_reaches_only_abandoned_disks_exports_no_replaced_order(network, tmp_path):
     def export_outputs():
         return run_program("export", f"{output_directory}:live", "--strategy", "early", "--stream", "outputs",
                            "--format", "jsonl", expected_status=None)
 
-    with check_setup():
-        launcher, output_directory = start_until_first_verdict(network, tmp_path, MACHINES)
-        launcher.kill()
-        launcher.communicate()
-        (tmp_path / "pause").touch()
-        for number in (1, 2, 3):
-            network.power_off_machine(number)
-        wait_until(lambda: (result := export_outputs()).returncode == 0 and not result.stdout)
-        for number in range(4, 10):
-            network.power_off_machine(number)
-        for number in (1, 2):
-            network.start_machine(number)
-    assert not export_outputs().stdout
+    def has_recomputed_session():
+        return (result := export_outputs()).returncode == 0 and not result.stdout
+
+    launcher, output_directory = start_until_first_verdict(network, tmp_path, MACHINES)
+    launcher.kill()
+    launcher.communicate()
+    (tmp_path / "pause").touch()
+    for number in (1, 2, 3):
+        network.power_off_machine(number)
+    wait_until(has_recomputed_session)
+    for number in range(4, 10):
+        network.power_off_machine(number)
+    for number in (1, 2):
+        network.start_machine(number)
+    refusal = export_outputs()
+    assert (refusal.returncode, refusal.stdout) == (3, "")
+    assert "may have continued the run on other disks" in refusal.stderr
+
+    for number in range(4, 10):
+        network.start_machine(number)
+    wait_until(has_recomputed_session)
