@@ -87,6 +87,7 @@ std::optional<Configuration> Controller::plan_configuration(const Configuration&
   if (draft.phase == RunPhase::kRunning) {
     machine_policy_.update_membership(draft);
     machine_policy_.exclude_slow_machines(draft);
+    choose_replacements(draft);
     move_policy_.advance_moves(draft);
     handle_failed_nodes(draft);
     replica_policy_.repair_groups(draft);
@@ -96,6 +97,7 @@ std::optional<Configuration> Controller::plan_configuration(const Configuration&
     limit_sequencer_wait(draft, sequencer_waits_);
     link_policy_.avoid_broken_links(draft);
     balance_policy_.balance_sessions(draft);
+    add_missing_publishers(draft);
     replace_voters(draft);
     release_leaving_machines(draft);
     add_ports(draft);

@@ -99,6 +99,7 @@ void MachinePolicy::admit_when_due(ConfigurationDraft& draft, MachineIndex machi
     return;
   exclusion = Exclusion::kNone;
   draft.machines[machine].may_exit = false;
+  draft.machines[machine].replacement = kNoMachine;
   draft.add_incident(draft.setup.machines[machine].name + " can take nodes again");
 }
 

@@ -65,6 +65,49 @@ void replace_voters(ConfigurationDraft& draft) {
   add_voters(draft, candidates, draft.former_voters.size());
 }
 
+void choose_replacements(ConfigurationDraft& draft) {
+  const auto needs_replacement = [](const MachineEntry& entry) {
+    return entry.exclusion == Exclusion::kLeaving && !entry.may_exit && entry.replacement == kNoMachine;
+  };
+  if (std::ranges::none_of(draft.machines, needs_replacement)) return;
+  const std::vector<double> loads = sum_loads(draft.list_specs(), draft.list_node_machines(), draft.machines.size());
+  const auto get_load = [&](MachineIndex machine) {
+    return (draft.view.machines[machine].health.other_load + loads[machine]) / draft.setup.machines[machine].core_count;
+  };
+  const std::vector<bool> is_unavailable = draft.list_unavailable_machines();
+  std::vector<MachineIndex> candidates;
+  double load_sum = 0;
+  double core_count = 0;
+  for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
+    if (!is_unavailable[machine]) candidates.push_back(machine);
+    load_sum += loads[machine];
+    core_count += loads[machine] > 0 ? draft.setup.machines[machine].core_count : 0;
+  }
+  std::erase_if(candidates, [&](MachineIndex machine) {
+    return get_load(machine) > draft.setup.settings.max_replacement_load * load_sum / core_count;
+  });
+  // The machines that came last are the least likely to leave next.
+  std::ranges::reverse(candidates);
+  std::ranges::stable_sort(candidates, {}, get_load);
+  for (const MachineEntry& entry : draft.machines) {
+    if (entry.exclusion == Exclusion::kLeaving && !entry.may_exit) std::erase(candidates, entry.replacement);
+  }
+  for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
+    if (!needs_replacement(draft.machines[machine])) continue;
+    const std::vector<NodeIndex> nodes = draft.list_stateless_nodes(machine);
+    const auto candidate = std::ranges::find_if(candidates, [&](MachineIndex other) {
+      const MachineSpec& spec = draft.setup.machines[other];
+      return std::ranges::all_of(nodes, [&](NodeIndex index) {
+        const Role role = draft.get_spec(index).role;
+        return role != Role::kHost || spec.has_role(role);
+      });
+    });
+    if (nodes.empty() || candidate == candidates.end()) continue;
+    draft.machines[machine].replacement = *candidate;
+    candidates.erase(candidate);
+  }
+}
+
 void release_leaving_machines(ConfigurationDraft& draft) {
   const auto is_leaving = [&](MachineIndex machine) {
     return machine != kNoMachine && draft.machines[machine].exclusion == Exclusion::kLeaving;

@@ -10,6 +10,8 @@ void choose_voters(ConfigurationDraft& draft);
 // Replaces the voters that are silent or leaving, through a version that needs majorities of the old and the new ones.
 void replace_voters(ConfigurationDraft& draft);
 
+// Gives each leaving machine a nearly idle one that takes all its nodes, if there is one.
+void choose_replacements(ConfigurationDraft& draft);
 // Moves the replicas of leaving machines, and tells those machines when they may exit. Stops the run if most are
 // leaving.
 void release_leaving_machines(ConfigurationDraft& draft);

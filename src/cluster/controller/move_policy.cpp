@@ -33,6 +33,38 @@ bool pin_failed_sessions(ConfigurationDraft& draft, const SessionMove& move) {
   return draft.pinned_sessions.size() > previous_count;
 }
 
+// Returns the CPU time in seconds that successors would need to repeat the day of the machine's sessions.
+double predict_follower_work(const ConfigurationDraft& draft, MachineIndex machine) {
+  const MachineHealth& health = draft.view.machines[machine].health;
+  double slice_time = 0;
+  std::map<SessionPath, double> book_times;
+  for (const SessionLoad& load : health.session_loads) {
+    if (load.remaining_share <= 0) continue;
+    slice_time += load.cpu_time / load.remaining_share;
+    double& book_time = book_times[load.session.path];
+    book_time = std::max(book_time, load.book_time / load.remaining_share);
+  }
+  for (const auto& [path, book_time] : book_times) slice_time += book_time;
+  return slice_time * health.slowest_position.value_or(0);
+}
+
+// A machine that has got SIGTERM exits soon, and a forced move then saves the wait for its silence.
+Duration get_handover_deadline(const ConfigurationDraft& draft, MachineIndex machine) {
+  return draft.view.machines[machine].health.is_leaving ? kMaxLeavingDuration * 4 / 5
+                                                        : draft.setup.timeouts.get_long_timeout();
+}
+
+// Successors that miss the deadline only take cores and feed from other sessions, and delay the forced move.
+bool may_meet_deadline(const ConfigurationDraft& draft, MachineIndex machine) {
+  const MachineIndex replacement = draft.machines[machine].replacement;
+  const std::size_t core_count =
+      replacement != kNoMachine ? draft.setup.machines[replacement].core_count
+                                : draft.setup.settings.max_hosts_per_split * draft.setup.machines[machine].core_count;
+  const double deadline = static_cast<double>(get_handover_deadline(draft, machine)) / kSecond;
+  return predict_follower_work(draft, machine) / static_cast<double>(core_count) <
+         draft.setup.settings.min_follower_overrun * deadline;
+}
+
 }  // namespace
 
 bool is_session_movable(const ConfigurationDraft& draft, NodeIndex host, SessionAssignment session) {
@@ -48,10 +80,7 @@ bool start_move(ConfigurationDraft& draft, NodeIndex source, const std::vector<S
   constexpr std::size_t kMaxAddedNodeCount = 3;
   // Forced moves get the last quarter.
   if (draft.nodes.size() + kMaxAddedNodeCount > kMaxNodeCount / 4 * 3) return false;
-  const auto is_publisher = [&](NodeIndex index) { return draft.get_spec(index).role == Role::kPublisher; };
-  if (draft.find_first_node(Role::kPublisher) < draft.setup.topology.size() &&
-      std::ranges::none_of(draft.list_stateless_nodes(target), is_publisher))
-    draft.add_node({.role = Role::kPublisher, .is_added_for_move = true}, target);
+  draft.add_missing_publisher(target);
   const NodeIndex successor = draft.add_host(source, sessions, target);
   draft.added_nodes.back().is_added_for_move = true;
   draft.nodes[successor].has_left_slow_machine |=
@@ -94,10 +123,10 @@ void MovePolicy::drain_machines(ConfigurationDraft& draft) {
     const Exclusion exclusion = draft.machines[machine].exclusion;
     const bool is_slow = exclusion == Exclusion::kSlow && !draft.nodes[host].has_left_slow_machine;
     if ((!is_slow && exclusion != Exclusion::kLeaving) || !can_hand_over(draft, host)) continue;
-    // A machine that has got SIGTERM exits soon, and a forced move then saves the wait for its silence.
-    const Duration deadline = draft.view.machines[machine].health.is_leaving ? kMaxLeavingDuration * 4 / 5
-                                                                             : draft.setup.timeouts.get_long_timeout();
-    if (!is_slow && leaving_machines_.observe_condition(machine, draft.view.now) >= deadline) {
+    // The prediction cancels no move that has started.
+    if (!is_slow &&
+        (leaving_machines_.observe_condition(machine, draft.view.now) >= get_handover_deadline(draft, machine) ||
+         (std::ranges::count(draft.moves, host, &SessionMove::source) == 0 && !may_meet_deadline(draft, machine)))) {
       force_move(draft, host);
     } else if (draft.view.now >= next_attempt_times_[host]) {
       drain_host(draft, host, loads);

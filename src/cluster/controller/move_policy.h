@@ -16,7 +16,8 @@ class MovePolicy {
  public:
   // Takes each move to its next phase, or cancels it.
   void advance_moves(ConfigurationDraft& draft);
-  // Starts the moves off slow and leaving machines. Those of a leaving one are forced after a deadline.
+  // Starts the moves off slow and leaving machines. Those of a leaving one are forced after a deadline, or at once if
+  // they would clearly miss it.
   void drain_machines(ConfigurationDraft& draft);
 
  private:

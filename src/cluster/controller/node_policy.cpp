@@ -40,6 +40,7 @@ std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeInde
 // Any machine that answers is better than one that does not.
 std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeIndex index) {
   std::vector<MachineIndex> targets = list_targets(draft, index, Exclusion::kNone);
+  if (std::ranges::count(targets, draft.find_replacement(index)) > 0) return {draft.find_replacement(index)};
   if (!targets.empty() || draft.machines[draft.nodes[index].machine].exclusion < Exclusion::kSilent) return targets;
   return list_targets(draft, index, Exclusion::kCutOff);
 }
@@ -224,6 +225,15 @@ void evacuate_machines(ConfigurationDraft& draft) {
     draft.end_run(RunPhase::kFailed, fmt::format("machine {} does not answer, and no other reachable machine can run "
                                                  "{}; check the roles, that `lomond node` runs, and the secret",
                                                  draft.get_machine_name(index), draft.get_spec(index).name));
+  }
+}
+
+void add_missing_publishers(ConfigurationDraft& draft) {
+  for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
+    const MachineIndex machine = draft.nodes[index].machine;
+    if (draft.nodes[index].number == draft.version && machine != kNoMachine &&
+        draft.get_spec(index).role == Role::kHost && draft.machines[machine].exclusion == Exclusion::kNone)
+      draft.add_missing_publisher(machine);
   }
 }
 

@@ -8,7 +8,7 @@ namespace lomond {
 
 using SessionsByMachine = std::map<MachineIndex, std::vector<SessionAssignment>>;
 
-// Returns the machines that could run the node instead of its own.
+// Returns the machines that could run the node instead of its own, or only that machine's replacement.
 std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeIndex index);
 // Divides some sessions of `host` among a few of `targets`, and adds their load to `loads`, which may be empty at
 // first.
@@ -28,6 +28,9 @@ void handle_failed_nodes(ConfigurationDraft& draft);
 // Spreads each host's strategies over the machines with the least load, unless it can hand them over. Ends the run if a
 // node of a lost machine has no other, except for the sequencer, which waits for a machine with the tape.
 void evacuate_machines(ConfigurationDraft& draft);
+
+// For the hosts that this draft has assigned. Without a publisher, each would read the feed from the journal.
+void add_missing_publishers(ConfigurationDraft& draft);
 
 // Ends the run once the sequencer has waited for the return timeout. `waits` keeps that time between calls.
 void limit_sequencer_wait(ConfigurationDraft& draft, ConditionTimer<NodeIndex>& waits);

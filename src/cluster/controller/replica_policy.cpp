@@ -70,6 +70,12 @@ bool is_group_healthy(const ConfigurationDraft& draft, NodeIndex replica) {
   return is_healthy(replica) && std::ranges::all_of(get_peers(replica), is_healthy);
 }
 
+DomainOverlap count_peer_overlap(const ConfigurationDraft& draft, NodeIndex replica, MachineIndex machine) {
+  const auto [first_peer, second_peer] = get_peers(replica);
+  return FailureDomains(draft.setup.machines, Role::kJournal)
+      .count_overlap(machine, std::array{draft.nodes[first_peer].machine, draft.nodes[second_peer].machine});
+}
+
 // Of the journal machines that could take a replica. Returns 0 if all their disks are low.
 std::uint64_t find_max_free_size(const ConfigurationDraft& draft) {
   const std::vector<bool> is_unavailable = draft.list_unavailable_machines();
@@ -220,6 +226,13 @@ std::optional<MachineIndex> find_replica_target(const ConfigurationDraft& draft,
     if (is_disk_low(draft.view.machines[machine].health)) is_excluded_or_low[machine] = true;
   }
   const std::optional<MachineIndex> target = find_machine(is_excluded_or_low);
+  // The replica stays with the sessions that write to it, unless that brings the group's zones closer.
+  if (const MachineIndex replacement = draft.find_replacement(replica);
+      target && replacement != kNoMachine && !is_excluded_or_low[replacement] &&
+      draft.setup.machines[replacement].has_role(Role::kJournal) &&
+      count_peer_overlap(draft, replica, replacement) <=
+          std::max(count_peer_overlap(draft, replica, node.machine), count_peer_overlap(draft, replica, *target)))
+    return replacement;
   return target ? target : find_machine(is_excluded);
 }
 

@@ -166,6 +166,44 @@ TEST(MoveTest, ReplacesEveryMachineButTheSequencersWithoutAFailure) {
   EXPECT_GE(launch.get_counters().sessions_handed_over, launch.streams.size());
 }
 
+std::set<MachineIndex> list_host_machines(const SimulatedLaunch& launch, std::uint32_t first_strategy_index) {
+  const Configuration& latest = launch.get_latest();
+  std::set<MachineIndex> machines;
+  for (NodeIndex index = 0; index < latest.nodes.size(); ++index) {
+    for (const SessionAssignment session : latest.list_sessions(launch.setup, index)) {
+      if (session.strategy_index / 4 == first_strategy_index / 4 && latest.nodes[index].machine != kNoMachine)
+        machines.insert(latest.nodes[index].machine);
+    }
+  }
+  return machines;
+}
+
+TEST(MoveTest, GivesEachLeavingMachinesHostsToOneNewMachine) {
+  SimulatedLaunch launch(1, 8);
+  const MachineIndex first_added = launch.add_machine();
+  const MachineIndex second_added = launch.add_machine();
+  launch.run_for(3 * kSecond);
+  launch.machines[kFirstWorker].is_leaving = launch.machines[kFirstWorker + 1].is_leaving = true;
+  launch.run_for(5 * kSecond);
+  const std::set<std::set<MachineIndex>> expected_machines{{first_added}, {second_added}};
+  EXPECT_EQ((std::set{list_host_machines(launch, 0), list_host_machines(launch, 4)}), expected_machines);
+  EXPECT_EQ(launch.get_latest().added_nodes.size(), 2);
+  EXPECT_EQ(launch.get_latest().counters.sessions_handed_over, 8);
+}
+
+TEST(MoveTest, LeavingMachineStartsNoSuccessorThatWouldMissTheDeadline) {
+  for (const double position : {10, 10'000}) {
+    SteppingLaunch launch(8);
+    launch.streams[kFirstSession].book_time = 0.2;
+    launch.machines[kFirstWorker].slowest_position = position;
+    launch.run_for(kSecond);
+    const Timestamp start_time = launch.now;
+    EXPECT_TRUE(launch.remove_machine(kFirstWorker));
+    EXPECT_LT(launch.now - start_time, 5 * kSecond);
+    EXPECT_EQ(launch.get_counters().sessions_handed_over, position == 10 ? 4 : 0);
+  }
+}
+
 TEST(MoveTest, ReleasesAMachineWhoseNodesHaveNoDestination) {
   SteppingLaunch launch(2);
   const Timestamp start_time = launch.now;

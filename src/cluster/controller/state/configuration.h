@@ -71,8 +71,9 @@ enum class Exclusion : std::uint8_t {
 struct MachineEntry {
   MachineIncarnation incarnation = 0;
   Exclusion exclusion = Exclusion::kNone;
-  bool is_removed = false;  // From the launcher's cluster file.
-  bool may_exit = false;    // It is leaving, and has nothing left that another machine could take.
+  bool is_removed = false;                // From the launcher's cluster file.
+  bool may_exit = false;                  // It is leaving, and has nothing left that another machine could take.
+  MachineIndex replacement = kNoMachine;  // It is leaving, and this machine takes all of its nodes that it can.
 };
 
 struct AddedMachine {

@@ -57,6 +57,12 @@ bool ConfigurationDraft::is_stored_by_voters(AssignmentNumber min_version) const
       [&](MachineIndex voter) { return view.machines[voter].health.saved_placement_version >= min_version; });
 }
 
+MachineIndex ConfigurationDraft::find_replacement(NodeIndex index) const {
+  const MachineIndex machine = nodes[index].machine;
+  const bool is_leaving = machine != kNoMachine && machines[machine].exclusion == Exclusion::kLeaving;
+  return is_leaving ? machines[machine].replacement : kNoMachine;
+}
+
 void ConfigurationDraft::assign_node(NodeIndex index, MachineIndex machine) {
   nodes[index].is_planned = machine != nodes[index].machine && can_leave_as_planned(index);
   nodes[index].machine = machine;
@@ -101,6 +107,13 @@ NodeIndex ConfigurationDraft::add_host(NodeIndex origin, const std::vector<Sessi
   nodes[index].failed_machines = nodes[origin].failed_machines;
   nodes[index].has_left_slow_machine = nodes[origin].has_left_slow_machine;
   return index;
+}
+
+void ConfigurationDraft::add_missing_publisher(MachineIndex machine) {
+  const auto is_publisher = [&](NodeIndex index) { return get_spec(index).role == Role::kPublisher; };
+  if (find_first_node(Role::kPublisher) < setup.topology.size() && nodes.size() < kMaxNodeCount &&
+      std::ranges::none_of(list_stateless_nodes(machine), is_publisher))
+    add_node({.role = Role::kPublisher, .is_added_for_move = true}, machine);
 }
 
 void ConfigurationDraft::end_host(NodeIndex host) {

@@ -28,6 +28,8 @@ class ConfigurationDraft : public Configuration {
   std::vector<bool> list_unavailable_machines(Exclusion max_exclusion = Exclusion::kNone) const;
   // Returns whether a quorum of the voters has flushed the placement of min_version, or a later one.
   bool is_stored_by_voters(AssignmentNumber min_version) const;
+  // Returns kNoMachine unless the node's machine is leaving and has one.
+  MachineIndex find_replacement(NodeIndex index) const;
   // These two are arguments for placement/placement.h.
   std::vector<NodeSpec> list_specs() const;
   std::vector<MachineIndex> list_node_machines() const;
@@ -39,6 +41,8 @@ class ConfigurationDraft : public Configuration {
   // Adds a host for some sessions of `origin`. A `live` one gets its own gateway, because the engine copy of another
   // may be far ahead in the tape.
   NodeIndex add_host(NodeIndex origin, const std::vector<SessionAssignment>& sessions, MachineIndex machine);
+  // Adds a publisher unless the machine has one, or the run uses none.
+  void add_missing_publisher(MachineIndex machine);
   // For a host whose sessions all have another one. Also ends the gateways that only it has used.
   void end_host(NodeIndex host);
   // Gives the sessions to the successor if the source is releasing them, and otherwise ends the successor.

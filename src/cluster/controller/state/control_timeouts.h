@@ -74,6 +74,10 @@ struct ControlSettings {
   std::size_t max_immediate_exclusion_count = 2;
   // Each new host builds its own books, so a wider spread costs more than it gains.
   std::size_t max_hosts_per_split = 8;
+  // Of the mean load. A machine with less takes all nodes of a leaving one, so that its hosts are not split.
+  double max_replacement_load = 0.5;
+  // A leaving machine starts no successors that would need this many times the time that it has.
+  double min_follower_overrun = 2;
   // A machine with less available memory sheds hosts. A target must keep twice as much, so that the host stays there.
   double memory_reserve_share = 0.1;
   // The reports of both machines show the effect of one such move before the next one.
