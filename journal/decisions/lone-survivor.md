@@ -67,6 +67,8 @@ on another host's machine; before, its task waited for `failure_timeout`, and wa
 The simulation of the control plane now checks that no stream of an announced strategy changes without a revocation, and catches the planted bug `trust_seals_from_before_rebuild`. In `test_recomputed_verdicts.py`, the
 recomputed strategy gets its final verdicts while the other is still held. The gain on separate machines is not measured.
 
+A launcher that [missed a whole rebuild](unseen-rebuilds.md) discards its verdicts too.
+
 ## On separate machines
 
 **The questions:** what do the loss of one machine, a tenth, a zone and a third cost now, how long do sessions elsewhere stall, how long until three copies exist, and does a run survive the replacement of every worker?
@@ -105,7 +107,6 @@ Six runs that lost 3 of 7 workers all finished, one through a new launch. At `--
 
 - A follower that checks the survivor against what it has read. It would spare the replays of living writers their restart.
 - A session whose host outlives a rebuild gets its verdict only after all sessions of that host have ended, and the host has restarted. A seal that carried the writer's confirmation would remove that wait.
-- A launcher that misses a whole rebuild, and then starts a new launch because the voters are lost, does not discard its earlier verdicts.
 - A wall-clock run or a served venue does not rebuild a group when it resumes, or when one machine is lost and a peer only restarts.
 
 An earlier note here said that the sessions of a later batch report `recomputed_from_event = 0` in a rebuilt group. That cannot happen: only local runs have batches, they rebuild no group, and a run cannot resume as the other kind.

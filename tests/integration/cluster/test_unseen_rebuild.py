@@ -33,7 +33,7 @@ def test_reader_that_reaches_only_abandoned_disks_exports_no_replaced_order(netw
     for number in (1, 2):
         network.start_machine(number)
     refusal = export_outputs()
-    assert (refusal.returncode, refusal.stdout) == (3, "")
+    assert (refusal.returncode, refusal.stdout) == (3, b"")
     assert "may have continued the run on other disks" in refusal.stderr
 
     for number in range(4, 10):
