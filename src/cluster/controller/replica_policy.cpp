@@ -255,8 +255,15 @@ void accept_lost_commits(ConfigurationDraft& draft, NodeIndex replica) {
 }
 
 bool try_moving_replica(ConfigurationDraft& draft, NodeIndex replica) {
+  const auto get_report_time = [&](NodeIndex index) {
+    return draft.view.machines[draft.nodes[index].machine].report_time;
+  };
   for (const NodeIndex peer : get_peers(replica)) {
     if (find_disk_problem(draft, peer) != nullptr || !draft.view.is_responsive(draft.nodes[peer].machine)) return false;
+    // The machines of one outage fall silent one after another, and may all return.
+    if (is_replica_silent(draft, replica) &&
+        get_report_time(peer) < get_report_time(replica) + draft.setup.timeouts.get_suspicion_timeout())
+      return false;
     if (may_need_disk(draft, peer, replica)) return false;
   }
   const std::optional<MachineIndex> target = find_replica_target(draft, replica);

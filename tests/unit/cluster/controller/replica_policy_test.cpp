@@ -166,6 +166,15 @@ TEST_F(ReplicaPolicyTest, RecomputesNothingIfAWholeGroupReturnsInTime) {
   EXPECT_EQ(list_rebuilt_groups(), Indices{});
 }
 
+TEST_F(ReplicaPolicyTest, AbandonsNoDiskIfThePeersFallSilentASecondLater) {
+  healths_[kHead].awaited_nodes = {3};
+  dead_machines_ = {3};
+  run_for(kSecond);
+  dead_machines_ = {3, 4, 5};
+  run_for(5 * kSecond);
+  EXPECT_EQ(list_group_machines(1), (Indices{3, 4, 5}));
+}
+
 TEST_F(ReplicaPolicyTest, RebuildsAGroupAtOnceAndRestartsOnlyTheFollowersOfItsWriters) {
   // The sessions of the lost machines can move to no machine of the group.
   setup_.machines[5].roles = {Role::kJournal};
