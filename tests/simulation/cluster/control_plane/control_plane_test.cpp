@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "base/log.h"
-#include "tests/simulation/cluster/incidents.h"
 #include "tests/simulation/cluster/control_plane/simulated_deployment.h"
+#include "tests/simulation/cluster/incidents.h"
 #include "tests/support/seeds.h"
 
 namespace lomond {

@@ -236,7 +236,8 @@ class SimulatedRunner final : public NodeRunner {
     run_.groups[group_index].commit_count = kept_count;
     const auto truncate_stream = [&](SimulatedRun::Stream& stream) {
       if (stream.group_index == group_index)
-        stream.lost_commit_count += std::erase_if(stream.commits, [&](std::uint64_t commit) { return commit > kept_count; });
+        stream.lost_commit_count +=
+            std::erase_if(stream.commits, [&](std::uint64_t commit) { return commit > kept_count; });
     };
     truncate_stream(run_.tape);
     for (auto& [session, stream] : run_.sessions) truncate_stream(stream);
