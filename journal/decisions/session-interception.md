@@ -25,13 +25,14 @@ The guess had been that bind mounts lose only by their privilege. They lose by t
 ## Closing the gaps
 
 The listener had a branch for each call that it emulated. It now substitutes the copies' paths in the arguments and executes the same call, with a table of the buffers to copy.
-It resolves the snapshot's links itself, component by component, so two links in a row and `..` after a link work. Of the 22 tests in `test_absolute_paths.py`, 19 fail with e8846b8c.
+It resolves the snapshot's links itself, component by component, so two links in a row and `..` after a link work. Of the first 22 tests in `test_absolute_paths.py`, 19 failed with e8846b8c.
 
 | Rule | Reason |
 |---|---|
 | A missing name that extends a file's name, or has its stem and `.tmp`, is private | Three processes would otherwise race for one temporary file of an atomic update |
 | A `rename` between file systems is a copy | A name from `mkstemp` is in the original directory |
 | A new entry of a listed directory is private | It used to end the redirection of the listing, and refused the resume |
+| A data file that is not near the code or below the working directory always needs the listener | The search of the text misses a path in a compressed file |
 | A directory that is missing at the start is private | `realpath` examines every ancestor. Testing at each call would revive a directory that the strategy has moved |
 
 ## Cost

@@ -149,7 +149,7 @@ struct StrategySpec {
   std::string rejection;                     // If not empty, its sessions halt at their start with this reason.
   bool has_constructor_failed = false;       // It is the cause of the rejection.
   bool is_trace_partial = false;             // The constructor neither returned nor threw.
-  std::vector<std::string> library_imports;  // See PythonLibraries.
+  std::vector<std::string> library_imports;  // See PythonScript.
 
   std::optional<std::uint64_t> previous_step_count;  // Of `live` in the run that --previous names.
 };

@@ -43,11 +43,20 @@ class StrategyText {
   std::map<std::string, bool> results_;
 };
 
+// Whether a path from the working directory or from the code's location is likely to lead to `path`.
+bool is_near_strategy(const BuildArchive& archive, const Path& path) {
+  if (!archive.working_directory.empty() && is_within(path, archive.working_directory)) return true;
+  return archive.is_location_dependent && std::ranges::any_of(archive.files, [&](const auto& file) {
+           const bool is_code = is_code_path(file.first) || is_elf_image(file.second);
+           return is_code && is_within(path, file.first.parent_path().parent_path());
+         });
+}
+
 // Redirection makes every path lookup slower, so a strategy that only uses its own location does without it.
 bool can_name_original(const BuildArchive& archive, const Path& path, StrategyText& text) {
   constexpr std::array kEnvironmentNames{"environ", "getenv", "expandvars", "expanduser", "home()", "~/"};
   if (is_code_path(path) && !text.contains(path.filename())) return false;  // Imports find the copy.
-  if (!archive.is_location_dependent && archive.working_directory.empty()) return true;
+  if (!is_near_strategy(archive, path)) return true;
   return text.contains("/" + path.relative_path().begin()->string(), true) ||
          std::ranges::any_of(kEnvironmentNames, [&](const char* name) { return text.contains(name); });
 }

@@ -1,12 +1,9 @@
 #include "strategy_package/plugins.h"
 
 #include <dlfcn.h>
-#include <sys/wait.h>
-#include <unistd.h>
 #include <unwind.h>
 
 #include "base/error.h"
-#include "strategy_package/installed_packages.h"
 #include "strategy_package/search_paths.h"
 
 namespace lomond {
@@ -99,23 +96,9 @@ PythonFactory* load_python_plugin(const std::string& python_executable, PythonSc
                                       "lomond_create_python_strategy");
 }
 
-void import_python_libraries(const PythonLibraries& libraries) {
-  const std::size_t descriptor_count = list_paths("/proc/self/fd").size();
-  PythonScript script{"/"};
-  script.library_imports = libraries.module_names;
-  find_function<void(PythonScript&)>(open_python_plugin(libraries.executable, script), "the Python plugin",
+void import_python_libraries(const std::string& python_executable, PythonScript& script) {
+  find_function<void(PythonScript&)>(open_python_plugin(python_executable, script), "the Python plugin",
                                      "lomond_import_python_libraries")(script);
-  list_installed_packages(script, libraries.packages);
-  // Thread pools such as that of OpenBLAS end before a fork, and start again when they are needed.
-  if (const pid_t pid = check_system_call(fork(), "fork"); pid == 0) {
-    _exit(0);
-  } else {
-    TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
-  }
-  for (int attempt = 0; attempt < 100 && list_paths("/proc/self/task").size() > 1; ++attempt)
-    usleep(1000);  // A joined thread is listed until the kernel has released it.
-  if (list_paths("/proc/self/task").size() > 1 || list_paths("/proc/self/fd").size() > descriptor_count)
-    throw Error("an imported library has started a thread or keeps a file open");
 }
 
 }  // namespace lomond

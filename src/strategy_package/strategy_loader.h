@@ -35,7 +35,7 @@ std::unique_ptr<Strategy> load_stored_strategy(const StrategyConfig& config, con
 struct ConstructorReport {
   LoadTrace trace;  // Its kImportRoot and kModule entries.
   std::vector<InstalledPackage> installed_packages;
-  std::vector<std::string> library_imports;  // See PythonLibraries.
+  std::vector<std::string> library_imports;  // See PythonScript.
 };
 
 // Loads a strategy whose config.build is absolute, under observe_constructor. declared_paths are the matches of

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "io/process_template.h"
-#include "strategy_package/plugins.h"
+#include "runtime/stream/session_config.h"
 
 namespace lomond {
 

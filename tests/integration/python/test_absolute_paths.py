@@ -1,5 +1,6 @@
 """Calls other than `open` and `stat` that name an original path also reach the private copy."""
 
+import gzip
 import os
 import shutil
 import sqlite3
@@ -111,12 +112,15 @@ def test_existing_file_with_a_longer_name_is_the_original(tmp_path, small_tape):
     assert read_signals(run_backtest(tmp_path, small_tape)) == {"a": 7}
 
 
-def test_path_in_a_large_data_file_gives_the_snapshot(tmp_path, small_tape):
-    write_files(tmp_path, {"data/lot": "7"})
-    write_subject(tmp_path, "X = int(open((DIRECTORY / 'index').read_text().strip()).read())", "X",
-                  {"index": " " * 2**21 + f"{tmp_path}/data/lot"})
+@pytest.mark.parametrize("name, encode, decoder", [
+    ("home/a/lot", lambda path: path.rjust(2**21), "bytes"),
+    ("data/lot", lambda path: gzip.compress(path.rjust(1000)), "gzip.decompress")], ids=["large", "compressed"])
+def test_path_in_a_data_file_gives_the_snapshot(tmp_path, small_tape, name, encode, decoder):
+    write_files(tmp_path, {name: "7"})
+    write_subject(tmp_path, f"import gzip\nX = int(open({decoder}((DIRECTORY / 'index').read_bytes()).strip()).read())",
+                  "X", {"index": encode(bytes(tmp_path / name))})
     run = run_backtest(tmp_path, small_tape)
-    write_files(tmp_path, {"data/lot": "8"})
+    write_files(tmp_path, {name: "8"})
     run_program("replay", f"{run}:sim", "--strategy", "a")
 
 
