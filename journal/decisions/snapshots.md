@@ -73,7 +73,18 @@ It no longer sees an import inside a string, so `exec` counts as a dynamic impor
 | Archive and its comparison | 420 | Seven versions must open, and a refusal names the file |
 | Trace, package hashes, ELF, the predictors' confinement | 640 | Each serves a documented behaviour with a test |
 
-Redirecting libraries through the listener would remove about 290 lines of ELF code. It was not built, because every strategy with a second library would then have its lookups intercepted.
+A second attempt, with [session-interception](session-interception.md), also missed it. The directory has 2,677 lines, and 2,793 with the 116 that moved to `src/adapters/isolation`: the predictors' confinement and the
+templates' checks, which 5b9f063 did not have. The listener has 714 more in `src/io/seccomp`. It found no mechanism that can go without a loss for users. These are estimates from reading, and none was built:
+
+| Deletion | Lines | Loss |
+|---|---|---|
+| The ELF code, with libraries through the listener | 270 | A strategy with an absolute run path or `LD_LIBRARY_PATH` is intercepted too, and a debugger reads the original library |
+| All of a package's hash but its code | 130 | A package that generates code refuses the resume, and changed package data goes unnoticed |
+| Placeholders below the code's directory and for constants | 120 | A callback's optional file is silently missing |
+| One map of entries instead of six sets, and fewer files | 150 | None, but it rewrites the selection rules |
+| The removal of unchanged files, the rules for credentials, and the order of file times in `diff` | 110 | Outputs are hard to find, bundles have secrets, and `diff` blames a correct strategy |
+
+Only all five together reach 1,900. Libraries help little: libelf replaces about 25 lines, and a tar library would add a format to the seven that must open.
 
 ## Wrong guesses
 

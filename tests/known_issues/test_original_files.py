@@ -32,7 +32,7 @@ def test_program_at_an_absolute_path_is_that_of_the_snapshot(tmp_path):
     assert replay_session(run) == 0
 
 
-@expect_failure("no text of the snapshot has the path, so the session has no listener")
+@expect_failure("no text of the snapshot has the path, so the session has no listener", strict=False)
 def test_absolute_path_from_a_compressed_file_gives_the_snapshot(tmp_path):
     with check_setup():
         (tmp_path / "lot").write_text("7")

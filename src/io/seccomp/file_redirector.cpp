@@ -123,7 +123,7 @@ class FileRedirector final : public PathListener {
   // Writes the path of the copy to `buffer`, and returns whether the access is to use it.
   bool locate_copy(const PathAccess& access, PathBuffer& buffer) const {
     char* const start = std::ranges::copy(redirections_.root, buffer.data()).out;
-    std::string_view path(start, 0);
+    std::string_view path(start, start);
     for (const auto range : std::views::split(access.path, '/')) {
       const std::string_view name(range.begin(), range.end());
       if (const auto link = redirections_.links.find(path); link != redirections_.links.end())
