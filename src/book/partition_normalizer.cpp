@@ -100,6 +100,8 @@ class PartitionNormalizer::Implementation {
     directory_[locate] = static_cast<std::uint16_t>(instruments_.size());
   }
 
+  void set_book_index(bool build_book_index) { build_book_index_ = build_book_index; }
+
   void ignore_locate(Locate locate) {
     add_directory_entry(locate);
     instruments_.emplace_back();
@@ -114,6 +116,7 @@ class PartitionNormalizer::Implementation {
         write_indexed_sections(instrument, messages, image);
       } else {
         instrument.book.apply_messages(messages, events.data());
+        instrument.history.discard_queues();
       }
       std::ranges::transform(events, instrument.sections.keys.get_elements(image).begin(), &MarketEvent::key);
       std::ranges::fill(instrument.sections.ranks.get_elements(image), UINT32_MAX);
@@ -269,6 +272,7 @@ class PartitionNormalizer::Implementation {
   void add_sections(Instrument& instrument, ImageLayout& layout) const {
     const std::size_t event_count = instrument.frame_offsets.size();
     InstrumentSections& sections = instrument.sections;
+    sections = {.symbol = sections.symbol};
     sections.events = layout.add_section<MarketEvent>(event_count);
     sections.keys = layout.add_section<TapeKey>(event_count);
     sections.ranks = layout.add_section<std::uint32_t>(event_count == 0 ? 0 : event_count + 1);
@@ -321,6 +325,8 @@ PartitionNormalizer::PartitionNormalizer(const SymbolSelection& selection, bool 
 PartitionNormalizer::PartitionNormalizer(PartitionNormalizer&&) noexcept = default;
 PartitionNormalizer& PartitionNormalizer::operator=(PartitionNormalizer&&) noexcept = default;
 PartitionNormalizer::~PartitionNormalizer() = default;
+
+void PartitionNormalizer::set_book_index(bool build_book_index) { implementation_->set_book_index(build_book_index); }
 
 void PartitionNormalizer::ignore_locate(Locate locate) { implementation_->ignore_locate(locate); }
 

@@ -53,6 +53,8 @@ class PartitionNormalizer {
   PartitionNormalizer& operator=(PartitionNormalizer&&) noexcept;
   ~PartitionNormalizer();
 
+  // Applies to the following images. Turning it on again costs a sort of each book that has changed meanwhile.
+  void set_book_index(bool build_book_index);
   // Makes it skip the messages of a locate that it has not seen yet.
   void ignore_locate(Locate locate);
   // Calls allocate_image once, for a multiple of kImageAlignment bytes at that alignment, and writes every byte.

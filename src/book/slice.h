@@ -51,6 +51,7 @@ struct SliceView {
   std::span<const Listing> listings;  // From the start of the tape to the end of this slice, in key order.
   // The images that PartitionNormalizer wrote; empty for partitions that were not selected.
   std::array<ByteSpan, kPartitionCount> partitions;
+  bool has_book_index = false;
 };
 
 // The events of one instrument, and a dense copy of their keys.
@@ -80,6 +81,8 @@ class SliceSource {
   // Returns a view that is valid until the slice is released. Requires an index that is not released and not past
   // the last slice. Throws Error if the slice cannot be supplied.
   virtual const SliceView& get_slice(SliceIndex index) = 0;
+  // As get_slice, for matching orders. A source that omits the book index of some slices must supply it here.
+  virtual const SliceView& get_indexed_slice(SliceIndex index) { return get_slice(index); }
   // Releases the slices below `index`. A consumer that starts after slice 0 calls this first.
   virtual void release_slices(SliceIndex index) = 0;
   // Returns the slice to which venue time `time` belongs, or the last slice.

@@ -291,7 +291,7 @@ SessionVenue::Step SessionVenue::advance_exchange() { return implementation_->ad
 
 void SessionVenue::complete_exchange(SliceSource& slices, const ListingSelector& select_listings) {
   for (Step step = advance_exchange(); step != Step::kDone; step = advance_exchange()) {
-    const SliceView& slice = slices.get_slice(get_slice_index());
+    const SliceView& slice = slices.get_indexed_slice(get_slice_index());
     if (step == Step::kNeedSlice) {
       provide_slice(slice.info, select_listings(slice.listings));
       continue;

@@ -46,13 +46,21 @@ const SliceView& RingSource::get_slice(SliceIndex index) {
   SliceView& view = views_[index];
   view.info = descriptor.info;
   view.listings = listings;
+  view.has_book_index = descriptor.has_book_index;
   std::ranges::transform(descriptor.images, view.partitions.begin(),
                          [this](Extent extent) { return get_bytes(extent); });
   return view;
 }
 
+const SliceView& RingSource::get_indexed_slice(SliceIndex index) {
+  const SliceView& view = get_slice(index);
+  if (view.has_book_index) return view;
+  ++get_counter("slices_indexed_privately");
+  return journal_slices_.get_slice(index);
+}
+
 void RingSource::release_slices(SliceIndex index) {
-  if (first_ring_slice_ > 0 && !options_.has_ticks) journal_slices_.release_slices(index);
+  if (!options_.has_ticks) journal_slices_.release_slices(index);
   views_.erase(views_.begin(), views_.lower_bound(index));
   if (index <= low_) return;
   low_ = index;

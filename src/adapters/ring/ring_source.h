@@ -30,6 +30,8 @@ class RingSource final : public SliceSource {
 
   // Throws HaltError if one of the selected instruments has an unrecoverable gap.
   const SliceView& get_slice(SliceIndex index) override;
+  // The host omits the index where it expects no matching. If it was wrong, journal_slices supplies the slice.
+  const SliceView& get_indexed_slice(SliceIndex index) override;
   void release_slices(SliceIndex index) override;
   // Releases the slices before the result, so that waiting for a late start holds no one up.
   // Before the wall clock has started, it returns the first tick, because no later one can arrive.

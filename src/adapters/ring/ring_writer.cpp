@@ -154,7 +154,7 @@ std::optional<RingSlice> SliceAssembler::add_part(std::size_t shard_index, const
 
   ring_.store_listings(view.listings);
   const SliceDescriptor descriptor{view.info, view.listings.size(), slice.images,
-                                   store_bytes(shard_index, encode_value(slice.failures))};
+                                   store_bytes(shard_index, encode_value(slice.failures)), view.has_book_index};
   const Extent extent =
       store_bytes(shard_index, {reinterpret_cast<const std::uint8_t*>(&descriptor), sizeof(descriptor)});
   take_blocks(shard_index, slice);

@@ -29,6 +29,7 @@ struct SliceDescriptor {
   std::size_t listing_count = 0;
   std::array<Extent, kPartitionCount> images;
   Extent failures;  // An encoded vector of PartitionFailure.
+  bool has_book_index = false;
 };
 
 struct RingWindow {

@@ -18,6 +18,7 @@ ChunkCache::CachedSlice& ChunkCache::require_selection(SliceIndex index, const C
     size_ += slice.size = sizeof(CachedSlice);
     const SliceTree tree(config_.publisher_counts, index);
     slice.parent = tree.find_parent(config_.publisher_index);
+    slice.alternate_parent = tree.find_alternate_parent(config_.publisher_index);
     slice.is_led = tree.has_children(config_.publisher_index) && index >= evicted_end_;
     if (slice.is_led) slice.needed = nonempty_partitions;
     if (!slice.is_led) private_slices_.insert(index);
@@ -58,14 +59,18 @@ void ChunkCache::handle_parent_reply(PublisherIndex parent, const ChunkReply& re
   unresponsive_parents_.erase(parent);
   if (!incomplete_slices_.contains(reply.slice_index)) return;
   CachedSlice& slice = slices_.at(reply.slice_index);
-  if (reply.is_pending) return slice.parent_notice_time.reset();
+  if (reply.is_pending) {
+    if (slice.parent == parent) slice.parent_notice_time.reset();
+    return;
+  }
   if (reply.checksum == reply.compute_checksum() || is_bug_planted("cache_damaged_record")) {
     // The reply may precede an eviction of the slice. No later record would replace one with more than is needed.
     slice.needed.add_selection(reply.selection);
     store_records(reply.slice_index, slice, reply.records, reply.selection);
   }
+  if (slice.parent != parent) return;
   const std::optional<ChunkSelection> request = std::exchange(slice.parent_request, std::nullopt);
-  if (!slice.parent || !request || request->find_uncovered_partitions(slice.held).none()) return;
+  if (!request || request->find_uncovered_partitions(slice.held).none()) return;
   slice.parent.reset();
   ++parent_failures_;
 }
@@ -172,6 +177,11 @@ Timestamp ChunkCache::request_records(SliceIndex index, CachedSlice& slice, Time
                                         is_consumer_waiting ? notice_time + kParentDemandTimeout : kNever);
     if (now < deadline) return deadline;
     unresponsive_parents_.insert(*slice.parent);
+  }
+  if (slice.parent && slice.alternate_parent) {
+    slice.parent = std::exchange(slice.alternate_parent, std::nullopt);
+    slice.parent_request.reset();
+    return request_records(index, slice, now);
   }
   if (std::exchange(slice.parent, std::nullopt)) ++parent_failures_;
   if (const PartitionSet unread_partitions = missing_partitions & ~slice.journal_partitions; unread_partitions.any()) {

@@ -57,8 +57,9 @@ class ChunkCache {
  private:
   struct CachedSlice {
     PartitionSet nonempty_partitions;
-    bool is_led = false;                   // Other publishers request it here.
-    std::optional<PublisherIndex> parent;  // Absent once only the journal can supply the slice.
+    bool is_led = false;                             // Other publishers request it here.
+    std::optional<PublisherIndex> parent;            // Absent once only the journal can supply the slice.
+    std::optional<PublisherIndex> alternate_parent;  // Replaces a parent that does not answer.
     ChunkSelection needed;
     ChunkSelection held;
     std::optional<ChunkSelection> parent_request;  // The one outstanding request, which was sent at request_time.

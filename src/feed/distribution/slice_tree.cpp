@@ -41,6 +41,11 @@ std::optional<PublisherIndex> SliceTree::find_parent(PublisherIndex publisher) c
   return get_leader((group - 1) / 2);
 }
 
+std::optional<PublisherIndex> SliceTree::find_alternate_parent(PublisherIndex publisher) const {
+  if (group_count_ == 1 || has_children(publisher)) return std::nullopt;
+  return get_leader((publisher + 1) % group_count_);
+}
+
 bool SliceTree::has_children(PublisherIndex publisher) const {
   return publisher_count_ > 1 && get_leader(publisher % group_count_) == publisher;
 }

@@ -34,6 +34,8 @@ class SliceTree {
 
   // Returns nullopt for the root.
   std::optional<PublisherIndex> find_parent(PublisherIndex publisher) const;
+  // Returns the leader of the next group, if there is one and `publisher` does not lead. No request can form a cycle.
+  std::optional<PublisherIndex> find_alternate_parent(PublisherIndex publisher) const;
   bool has_children(PublisherIndex publisher) const;
 
  private:

@@ -68,16 +68,20 @@ std::optional<BuiltSlice> SliceBuilder::build_slice(const SliceAllocator& alloca
     failures_.push_back(std::move(failure));
   }
 
-  BuiltSlice slice{.view = {manifest->info, catalog_->get_listings()},
-                   .manifest = *manifest,
-                   .chunks = std::make_shared<ChunkArray>(std::move(input.chunks)),
-                   .failures = failures_};
+  const bool has_book_index =
+      config_.build_book_index && !(config_.can_omit_book_index && config_.can_omit_book_index(*manifest));
+  BuiltSlice slice{
+      .view = {.info = manifest->info, .listings = catalog_->get_listings(), .has_book_index = has_book_index},
+      .manifest = *manifest,
+      .chunks = std::make_shared<ChunkArray>(std::move(input.chunks)),
+      .failures = failures_};
   // Matching reads the books of idle partitions too.
   PartitionSet indexed_partitions;
-  for (PartitionId partition = 0; config_.build_book_index && partition < kPartitionCount; ++partition) {
+  for (PartitionId partition = 0; has_book_index && partition < kPartitionCount; ++partition) {
     indexed_partitions[partition] = normalizers_[partition].has_value();
   }
   run_chunk_tasks(*slice.chunks, indexed_partitions, config_.thread_count, [&](PartitionId partition) {
+    get_normalizer(partition).set_book_index(has_book_index);
     get_normalizer(partition).normalize_chunk((*slice.chunks)[partition], [&](std::size_t size) {
       const std::span<std::uint8_t> image = allocate_image(partition, size);
       slice.view.partitions[partition] = image;

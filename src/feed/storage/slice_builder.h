@@ -14,6 +14,7 @@ struct SliceBuilderConfig {
   PartitionSet partitions;           // Built with all their instruments, in addition to `selection` and partition 0.
   PartitionSet excluded_partitions;  // Never built, because another builder has them.
   bool build_book_index = false;
+  std::function<bool(const SliceManifest&)> can_omit_book_index;  // Optional.
   std::size_t thread_count = 1;
   std::size_t restore_thread_count = thread_count;  // For the books that precede first_slice.
   SliceIndex first_slice = 0;                       // The journal slice at which the source starts.

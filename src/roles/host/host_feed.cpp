@@ -86,12 +86,14 @@ void HostFeed::wait_for_engines(SliceIndex index) {
 }
 
 std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceIndex first_slice,
-                                                   SliceIndex first_live_slice, WindowIndex window_index) {
+                                                   SliceIndex first_live_slice, SliceIndex delivered_end,
+                                                   WindowIndex window_index) {
   const ClusterDirectory& directory = context_.get_directory();
   if (context_.get_node().path != SessionPath::kLive)
     return directory.open_feed(store, ReadMode::kFollow, first_slice, get_bulk_thread_count());
   FeedClientConfig config = make_client_config();
   if (uses_publisher_) {
+    first_live_slice = std::max(first_live_slice, delivered_end);
     config.first_slice = std::max(first_slice, first_live_slice);
     config.publisher_source = std::make_shared<CachedChunkSource>(
         store, directory.get_resolver(Role::kPublisher, config.publisher_index),

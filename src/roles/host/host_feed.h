@@ -19,9 +19,10 @@ class HostFeed {
   // On the live path, it must precede open_source.
   void set_first_window_base(SliceIndex base) { first_window_base_ = base; }
   SliceIndex get_first_window_base() const { return first_window_base_; }
-  // Sockets supply the live slices from first_live_slice on. The result belongs to the thread of `store`.
+  // Sockets supply the live slices from first_live_slice on. With a publisher, they start no earlier than
+  // delivered_end, below which the sessions only repeat their streams. The result belongs to the thread of `store`.
   std::unique_ptr<ChunkSource> open_source(JournalStore& store, SliceIndex first_slice, SliceIndex first_live_slice,
-                                           WindowIndex window_index);
+                                           SliceIndex delivered_end, WindowIndex window_index);
   // Adds the packet gaps that the sources have recovered to the node's status.
   void annotate_gaps(const SliceManifest& manifest);
 

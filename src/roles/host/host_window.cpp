@@ -52,6 +52,11 @@ bool HostWindow::is_prefetch(SliceIndex index) {
   return index > std::max(demand_.slices.low + kMinWindowSlices, demand_.slices.end);
 }
 
+bool HostWindow::has_matching_worker(SliceIndex index) {
+  const std::scoped_lock lock(mutex_);
+  return index >= demand_.indexed_low;
+}
+
 void HostWindow::set_demand(const PoolDemand& demand) {
   const std::scoped_lock lock(mutex_);
   const auto unfinished = find_retained_slice(demand.slices.low);

@@ -34,6 +34,8 @@ class HostWindow {
 
   // Returns whether the workers have enough slices before this one to need it only later.
   bool is_prefetch(SliceIndex index);
+  // Returns whether a worker that matches orders has yet to release the slice.
+  bool has_matching_worker(SliceIndex index);
   // A demand with low = kNoSlice closes the window for good.
   void set_demand(const PoolDemand& demand);
   // Returns the journal slices that the engines must keep for this window. It cannot be left to the thread that builds
@@ -86,7 +88,7 @@ class HostWindow {
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable demand_changed_;
   bool is_throttled_;
-  PoolDemand demand_{.slices = {}, .is_ready = false};
+  PoolDemand demand_{.slices = {}, .indexed_low = 0, .is_ready = false};
   SliceIndex first_tick_index_ = 0;  // In the ring. Whole journal slices precede it, from which the workers recover.
   std::deque<RetainedSlice> retained_;
   SliceProgress finished_;  // Of the last slice that all its sessions have released.

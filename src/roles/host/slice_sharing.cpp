@@ -22,6 +22,7 @@ BuiltSlice copy_slice(const SharedMapping& ring, const SliceLocation& location, 
   const auto& descriptor = *reinterpret_cast<const SliceDescriptor*>(ring.get_data() + location.descriptor.offset);
   BuiltSlice slice{{descriptor.info, std::span(ring.get_data<RingHeader>()->listings).first(descriptor.listing_count)},
                    location.manifest};
+  slice.view.has_book_index = descriptor.has_book_index;
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
     const auto [offset, size] = descriptor.images[partition];
     if (size == 0) continue;
@@ -57,8 +58,8 @@ SliceExporter::SliceExporter(EventLoop& loop, const std::string& socket_name, co
           },
           [this](auto channel_id) { pinned_slices_.erase(channel_id); }) {}
 
-void SliceExporter::add_slice(const RingSlice& memory, const SliceManifest& manifest) {
-  ExportedSlice exported{memory, manifest};
+void SliceExporter::add_slice(const RingSlice& memory, const BuiltSlice& slice) {
+  ExportedSlice exported{memory, slice.manifest, slice.view.has_book_index};
   exported.manifest.chunks = {};
   exported.manifest.ticks = {};
   loop_.post_callback([this, exported] {
@@ -79,7 +80,8 @@ void SliceExporter::update_slices() {
   if (channel == nullptr || !request_.needs_reply || (request_.can_wait && request_.index >= end_index_)) return;
   request_.needs_reply = false;
   std::optional<SliceLocation> location;
-  if (!slices_.empty() && slices_.front().memory.index == request_.index) {
+  if (!slices_.empty() && slices_.front().memory.index == request_.index &&
+      (slices_.front().has_book_index || !request_.needs_book_index)) {
     const ExportedSlice& slice = slices_.front();
     pinned_slices_[importer_id_] = slice.memory;
     location = {fmt::format("/proc/{}/fd/{}", getpid(), ring_.get_descriptor()), slice.memory.descriptor,
@@ -104,12 +106,12 @@ void SliceImporter::skip_slice(SliceIndex index) {
   loop_.run_once(0);
 }
 
-std::optional<BuiltSlice> SliceImporter::import_slice(SliceIndex index, bool can_wait,
+std::optional<BuiltSlice> SliceImporter::import_slice(SliceIndex index, bool can_wait, bool needs_book_index,
                                                       const SliceAllocator& allocate_image) {
   const Timestamp deadline = get_monotonic_time() + timeout_;
   reply_frame_.clear();
   for (;; sleep_for(kExporterRetryInterval)) {
-    send_request({index, true, can_wait});
+    send_request({index, true, can_wait, needs_book_index});
     while (channel_ && reply_frame_.empty() && get_monotonic_time() < deadline) {
       loop_.run_once(deadline - get_monotonic_time());
     }

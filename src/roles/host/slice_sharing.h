@@ -17,6 +17,7 @@ struct SliceImportRequest {
   SliceIndex index = 0;  // The importer needs no earlier slice.
   bool needs_reply = false;
   bool can_wait = false;  // Until the slice is built.
+  bool needs_book_index = false;
 };
 
 // Keeps the slices that the importer has not copied yet, as long as it is near enough for them to fit in max_size.
@@ -26,12 +27,13 @@ class SliceExporter {
                 std::size_t max_size);
 
   // Any thread may call it, with ascending slices.
-  void add_slice(const RingSlice& memory, const SliceManifest& manifest);
+  void add_slice(const RingSlice& memory, const BuiltSlice& slice);
 
  private:
   struct ExportedSlice {
     RingSlice memory;
     SliceManifest manifest;
+    bool has_book_index = false;
   };
 
   void update_slices();
@@ -55,7 +57,8 @@ class SliceImporter {
 
   // Returns nullopt if the exporter lacks the slice or does not answer within the timeout. The result's listings are
   // valid until the next call.
-  std::optional<BuiltSlice> import_slice(SliceIndex index, bool can_wait, const SliceAllocator& allocate_image);
+  std::optional<BuiltSlice> import_slice(SliceIndex index, bool can_wait, bool needs_book_index,
+                                         const SliceAllocator& allocate_image);
   // Tells the exporter that this host builds the slice itself.
   void skip_slice(SliceIndex index);
 

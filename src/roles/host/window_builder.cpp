@@ -1,5 +1,8 @@
 #include "roles/host/window_builder.h"
 
+#include <set>
+
+#include "adapters/ring/ring_source.h"
 #include "base/clock.h"
 #include "base/counters.h"
 #include "base/parallel.h"
@@ -9,6 +12,7 @@
 #include "roles/host/host_intervals.h"
 #include "roles/host/slice_sharing.h"
 #include "runtime/delivery/rank_merger.h"
+#include "runtime/stream/committed_position.h"
 
 namespace lomond {
 namespace {
@@ -69,8 +73,43 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   void run_shard(std::size_t shard_index, SliceIndex first_slice) {
     const ThreadPoolScope thread_pool;
     const auto store = config_.context.get_directory().open_journal();
+    if (!has_ticks_) read_stream_positions(*store);
     while (first_slice != kNoSlice) first_slice = build_slices(*store, shard_index, first_slice);
   }
+
+  // After a restart or a move, the window's sessions first repeat what their streams, or those that they follow, hold.
+  void read_stream_positions(JournalStore& store) {
+    std::set<SessionAssignment> originals;
+    for (const auto [path, strategy_index] : window_.get_sessions())
+      originals.insert({get_original_path(path), strategy_index});
+    CommittedPosition least{kNoSlice, kNever};
+    for (const SessionAssignment session : originals) {
+      const CommittedPosition position = read_committed_position(store, get_stream(spec_, session));
+      if (position.venue_slice == 0) return;
+      least = {std::min(least.venue_slice, position.venue_slice), std::min(least.feed_time, position.feed_time)};
+    }
+    if (originals.empty()) return;
+    matched_end_ = least.venue_slice;
+    if (least.feed_time > 0) delivered_end_ = find_journal_slice(config_.ring.get_header(), least.feed_time - 1);
+  }
+
+  // An audit matches again what its session has matched.
+  bool needs_matching(SliceIndex index) const {
+    const bool is_repeated = index < matched_end_ && config_.context.get_node().path != SessionPath::kReplay;
+    return !is_repeated && window_.has_matching_worker(index);
+  }
+
+  // A late starter takes its snapshot from the index.
+  bool can_omit_book_index(const SliceManifest& manifest) const {
+    const auto starts_in_slice = [&](SessionAssignment session) {
+      const Timestamp start_time = spec_.strategies[session.strategy_index].sim.strategy.start_time;
+      return manifest.start_time <= start_time && start_time <= manifest.info.end_time;
+    };
+    return !needs_matching(manifest.info.index) && std::ranges::none_of(window_.get_sessions(), starts_in_slice);
+  }
+
+  // The recovery from a checkpoint is short, and its session stalls meanwhile, so that does not count.
+  bool is_catching_up(SliceIndex index) const { return index + 2 * spec_.cluster.checkpoint_slices < matched_end_; }
 
   // Returns the slice at which to restore the books next, or kNoSlice once the window is closed.
   SliceIndex build_slices(JournalStore& store, std::size_t shard_index, SliceIndex first_slice) {
@@ -86,10 +125,11 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
         books.reset();
       } else {
         if (!books) open_books(books.emplace(), store, shard_index, has_ticks_ ? first_slice : index);
-        const BulkPacer pacer(index, window_.is_prefetch(index));
+        const BulkPacer pacer(index, window_.is_prefetch(index) || is_catching_up(index));
         const Duration start_cpu_time = get_thread_cpu_time();
         part = books->builder->build_slice(allocate_image);
         book_cpu_time_ += get_thread_cpu_time() - start_cpu_time;
+        if (part && !has_ticks_ && !part->view.has_book_index) ++unindexed_slice_count_;
         if (part && !has_ticks_ && window_.get_sessions().size() >= kMinRankingSessionCount) rank_events(part->view);
       }
       if (!part) return window_.wait_for_space(kNoSlice - 1);
@@ -99,7 +139,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       }
       std::optional<RingSlice> slice = assembler_.add_part(shard_index, *part);
       if (!slice) continue;
-      if (exporter_) exporter_->add_slice(*slice, part->manifest);
+      if (exporter_) exporter_->add_slice(*slice, *part);
       // No later slice completes without this shard, so slices are published in order.
       window_.publish_slice(std::move(*slice), part->manifest);
       config_.on_advance();
@@ -113,15 +153,15 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   std::optional<BuiltSlice> import_slice(SliceIndex index, bool has_books, const SliceAllocator& allocate_image) {
     if (!importer_) return std::nullopt;
     if (!has_books || index % spec_.cluster.checkpoint_slices == 0) {
-      return importer_->import_slice(index, !has_books, allocate_image);
+      return importer_->import_slice(index, !has_books, needs_matching(index), allocate_image);
     }
     importer_->skip_slice(index);
     return std::nullopt;
   }
 
   void open_books(Books& books, JournalStore& store, std::size_t shard_index, SliceIndex first_slice) const {
-    books.source =
-        config_.feed.open_source(store, first_slice, config_.ring.get_header().first_live_slice, window_.get_index());
+    books.source = config_.feed.open_source(store, first_slice, config_.ring.get_header().first_live_slice,
+                                            delivered_end_, window_.get_index());
     SliceBuilderConfig config = make_builder_config(shard_index, first_slice);
     config.open_earlier_feed = [&directory = config_.context.get_directory(), &store](SliceIndex index) {
       return directory.open_feed(store, ReadMode::kCommitted, index, get_bulk_thread_count());
@@ -143,6 +183,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
         .selection = unite_selections(sessions, get_symbols),
         .excluded_partitions = ~partitions,
         .build_book_index = !has_ticks_ && std::ranges::any_of(sessions, needs_book_index, &SessionAssignment::path),
+        .can_omit_book_index = std::bind_front(&WindowBuilder::can_omit_book_index, this),
         .thread_count = has_ticks_ ? 1 : get_bulk_thread_count(),
         .first_slice = first_slice};
   }
@@ -153,6 +194,10 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   const bool has_ticks_ = config_.context.get_clock_policy().uses_ticks(config_.context.get_node().path);
   const std::size_t shard_count_ = has_ticks_ ? choose_tick_shard_count(spec_.cluster) : 1;
   Counter& book_cpu_time_ = get_counter("book_cpu_ns");  // Without the threads that this one starts.
+  Counter& unindexed_slice_count_ = get_counter("slices_without_index");
+  // The streams had these when the window opened: the matching, and the delivery, of all earlier slices.
+  SliceIndex matched_end_ = 0;
+  SliceIndex delivered_end_ = 0;
   SliceAssembler assembler_{config_.ring, shard_count_};
   std::optional<SliceImporter> importer_;
   std::optional<EventLoop> export_loop_;

@@ -123,6 +123,8 @@ std::array<PoolDemand, kMaxWindowCount> WorkerPool::update_demand() {
       slowest_workers_[worker.get_window_index()] = &worker;
     }
     demand.slices.merge_demand(slices);
+    if (needs_book_index(worker.get_launch().assignment.path))
+      demand.indexed_low = std::min(demand.indexed_low, slices.low);
     demand.venue_slice = std::min(demand.venue_slice, venue_slice);
     demand.is_ready = demand.is_ready && is_ready;
     demand.recovery_slice = std::min(demand.recovery_slice, recovery_slice);

@@ -16,6 +16,7 @@ namespace lomond {
 // The needs of the unfinished workers in one window.
 struct PoolDemand {
   SliceDemand slices{kNoSlice};
+  SliceIndex indexed_low = kNoSlice;  // slices.low of the workers that match orders.
   SliceIndex venue_slice = kNoSlice;
   SliceIndex recovery_slice = kNoSlice;
   bool is_ready = true;

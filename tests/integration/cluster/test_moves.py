@@ -110,6 +110,7 @@ def test_every_machine_is_replaced_after_sigterm(network, tape, strategy_file, e
     assert digest_exports(run.directory) == expected_digests
     assert counters["sessions_handed_over"] >= 4
     assert counters.keys().isdisjoint({"checkpoints_restored", "machines_excluded", "worker_restarts"})
+    assert counters.get("slices_indexed_privately", 0) == 0
     assert counters["node_restarts"] == 0 and not run.has_annotation("restarted")
 
 

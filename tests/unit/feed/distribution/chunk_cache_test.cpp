@@ -96,6 +96,24 @@ TEST(SliceTreeTest, BusyPublishersLeadOnlyAGroupWithoutOthers) {
   EXPECT_EQ(slice_counts, (std::vector{0, 3, 4, 3, 0, 3, 4, 3, 4}));
 }
 
+TEST(ChunkCacheTest, AsksTheLeaderOfAnotherGroupBeforeTheJournal) {
+  const PartitionSet partitions = PartitionSet().set(1);
+  const PublisherCounts counts{.total_count = 4, .max_group_size = 2};
+  RecordedOutput output;
+  ChunkCache cache({2, counts, 1 << 20}, output);
+  cache.handle_request(0, {0, partitions, partitions});
+  cache.send_messages(0);
+  cache.send_messages(kParentDemandTimeout);
+  ASSERT_EQ(output.parent_requests.size(), 2U);
+  EXPECT_EQ(std::pair(output.parent_requests[0].first, output.parent_requests[1].first), std::pair(0U, 1U));
+  // The first parent's refusal does not end the wait for the second.
+  cache.handle_parent_reply(0, {});
+  cache.send_messages(kParentDemandTimeout + 1);
+  EXPECT_EQ(output.read_count, 0);
+  cache.send_messages(2 * kParentDemandTimeout);
+  EXPECT_EQ(output.read_count, 1);
+}
+
 TEST(ChunkCacheTest, PeersOfAPublisherDoNotGrowWithTheCluster) {
   for (const std::uint32_t count : {131U, 1'000U}) {
     const PublisherCounts counts{count};

@@ -43,5 +43,29 @@ TEST(SliceBuilderTest, RestoresBooksFromAnotherSourceThanTheChunkStreams) {
   }
 }
 
+TEST(SliceBuilderTest, OmittingTheBookIndexChangesNoEventAndNoLaterBook) {
+  const TapeFile tape(generate_test_tape(4'000, 4));
+  MemoryStore store;
+  run_sequencer(store, {.tape_path = tape.get_path(), .slice_messages = 300, .checkpoint_slices = 4});
+  std::array sources{JournalChunkSource(store, ReadMode::kCommitted), JournalChunkSource(store, ReadMode::kCommitted)};
+  SliceBuilderConfig config{.selection = {.is_all = true}, .build_book_index = true};
+  SliceBuilder full_builder(store, sources[0], config);
+  config.can_omit_book_index = [](const SliceManifest& manifest) { return manifest.info.index % 4 < 2; };
+  SliceBuilder builder(store, sources[1], config);
+  std::array<ImageMemory, 2> memories;
+  while (const auto expected = full_builder.build_slice(memories[0].get_allocator())) {
+    const SliceView view = builder.build_slice(memories[1].get_allocator()).value().view;
+    ASSERT_EQ(view.has_book_index, view.info.index % 4 >= 2);
+    for (const Listing& listing : view.listings) {
+      const ByteSpan image = view.partitions[get_partition(listing.locate)];
+      const ByteSpan expected_image = expected->view.partitions[get_partition(listing.locate)];
+      EXPECT_TRUE(std::ranges::equal(std::as_bytes(get_instrument_events(image, listing.locate)),
+                                     std::as_bytes(get_instrument_events(expected_image, listing.locate))));
+      if (!view.has_book_index) continue;
+      EXPECT_EQ(write_snapshot_at(image, view.info.end_time), write_snapshot_at(expected_image, view.info.end_time));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lomond
