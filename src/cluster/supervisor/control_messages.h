@@ -70,7 +70,7 @@ struct NodeStatus {
   double progress = 0;
   std::optional<double> clock_progress;  // Of a host that follows the wall clock: the finished share of its time.
   Timestamp tape_time = 0;
-  std::uint64_t message_count = 0;
+  std::uint64_t message_count = 0;  // Of the tape: those that a host has finished, or from the sequencer all of them.
   std::string slowest_strategy;
   std::vector<Wait> waits;
   std::vector<ReportedPosition> session_positions;  // In the order of NodeSpec::sessions.

@@ -34,7 +34,7 @@ class Sequencer {
     restore_checkpoint(store);
   }
 
-  void write_feed() {
+  std::uint64_t write_feed() {
     const bool is_pipelined = config_.thread_count > 1 && config_.slice_messages >= kMinPipelinedMessages;
     const std::launch policy = is_pipelined ? std::launch::async : std::launch::deferred;
     const auto cut_next = [this] { return supplier_->cut_slice(); };
@@ -45,15 +45,18 @@ class Sequencer {
       return encode_slice(slice);
     };
     std::future<EncodedSlice> encoded_slice = std::async(policy, encode_next);
+    std::uint64_t message_count = 0;
     while (!catalog_.is_complete()) {
       const EncodedSlice slice = encoded_slice.get();
       if (!slice.manifest.info.is_last) encoded_slice = std::async(policy, encode_next);
       // A truncated file must not end the sessions. The data after end_time, however, must not delay a served venue.
       if (slice.manifest.info.is_last && config_.end_time == kNever) write_tape_hash();
       write_slice(slice);
+      message_count = slice.manifest.message_count;
     }
     if (config_.end_time != kNever) write_tape_hash();
     writer_.seal_feed(catalog_);
+    return message_count;
   }
 
  private:
@@ -148,6 +151,8 @@ class Sequencer {
 
 }  // namespace
 
-void run_sequencer(JournalStore& store, const SequencerConfig& config) { Sequencer(store, config).write_feed(); }
+std::uint64_t run_sequencer(JournalStore& store, const SequencerConfig& config) {
+  return Sequencer(store, config).write_feed();
+}
 
 }  // namespace lomond

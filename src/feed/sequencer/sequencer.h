@@ -34,6 +34,7 @@ struct SequencerConfig {
 
 // Returns when the feed is sealed. Continues a feed that an earlier call left unfinished. Throws InputError, and leaves
 // the feed unsealed, if the tape is invalid, or differs from expected_tape_hash or from what is already journalled.
-void run_sequencer(JournalStore& store, const SequencerConfig& config);
+// The result is the message_count of the last manifest.
+std::uint64_t run_sequencer(JournalStore& store, const SequencerConfig& config);
 
 }  // namespace lomond

@@ -71,7 +71,8 @@ void run_sequencer_node(NodeContext& context) {
       std::unique_lock lock(mutex);
       window_changed.wait_for(lock, slow_interval, [&] { return !is_paced || index < window_end + kLeadSlices; });
     });
-    run_sequencer(*store, config);
+    const std::uint64_t message_count = run_sequencer(*store, config);
+    context.update_status([&](NodeStatus& status) { status.message_count = message_count; });
     finish_task();
   });
   start_thread([&] {

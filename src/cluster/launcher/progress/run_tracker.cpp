@@ -68,26 +68,32 @@ const NodeProgress& RunTracker::get_node(NodeIndex index) const {
   return entry == nodes_.end() ? kUnknown : entry->second;
 }
 
+// A session has nothing to do before its start time, so that is its earliest position.
 const NodeProgress& RunTracker::find_slowest_node(bool (*is_selected)(const NodeSpec&)) const {
   static const NodeProgress kNone;
   const NodeProgress* slowest = &kNone;
-  // A host with only late starters reports no progress until the sequencer reaches them. It is behind only after the
-  // others have passed them.
-  std::pair<Timestamp, const NodeProgress*> next_starter(kNever, nullptr);
+  std::tuple<bool, Timestamp, double> slowest_position;
   for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
-    if (configuration_.nodes[index].machine == kNoMachine || !is_selected(configuration_.get_spec(plan_.setup, index)))
-      continue;
+    const NodeSpec& spec = configuration_.get_spec(plan_.setup, index);
+    if (configuration_.nodes[index].machine == kNoMachine || !is_selected(spec)) continue;
     if (configuration_.find_move_to(index) != nullptr) continue;  // Its source still has the sessions.
     const NodeProgress& node = get_node(index);
-    const Timestamp start_time = find_first_start_time(plan_, configuration_.get_spec(plan_.setup, index));
-    if (start_time > 0 && node.tape_time == 0 && !node.health.is_done) {
-      if (start_time < next_starter.first) next_starter = {start_time, &node};
-    } else if (slowest == &kNone || node.progress < slowest->progress) {
-      slowest = &node;
-    }
+    const std::tuple position(node.health.is_done, std::max(node.tape_time, find_first_start_time(plan_, spec)),
+                              node.progress);
+    if (slowest != &kNone && position >= slowest_position) continue;
+    slowest = &node;
+    slowest_position = position;
   }
-  const bool is_starter_due = slowest == &kNone || slowest->health.is_done || slowest->tape_time >= next_starter.first;
-  return next_starter.second != nullptr && is_starter_due ? *next_starter.second : *slowest;
+  return *slowest;
+}
+
+// A host can only estimate the size of a compressed tape, but the sequencer knows it once it has read it.
+double RunTracker::get_tape_share(const NodeProgress& node) const {
+  const auto sequencer = std::ranges::find(plan_.setup.topology, Role::kSequencer, &NodeSpec::role);
+  const NodeIndex index = sequencer - plan_.setup.topology.begin();
+  if (node.health.is_done || node.message_count == 0 || sequencer == plan_.setup.topology.end()) return node.progress;
+  const std::uint64_t total_count = get_node(index).message_count;
+  return total_count == 0 ? node.progress : static_cast<double>(node.message_count) / static_cast<double>(total_count);
 }
 
 const NodeProgress& RunTracker::find_slowest_live_node() const { return find_slowest_node(has_live_sessions); }
@@ -96,9 +102,9 @@ void RunTracker::update_progress(RunStatus& status) const {
   const bool has_wall_clock = plan_.cluster.record.spec.clock == ClockMode::kWall;
   const NodeProgress& leader = find_slowest_node(has_wall_clock ? has_live_sessions : has_trading_sessions);
   const NodeProgress& last = find_slowest_node(has_sessions);
-  const double share = leader.health.is_done ? 1 : leader.clock_progress.value_or(leader.progress);
+  const double share = leader.health.is_done ? 1 : leader.clock_progress.value_or(get_tape_share(leader));
   // A host that has moved reports from 0 again.
-  status.progress = std::max(status.progress, share - kFollowerWeight * std::max(share - last.progress, 0.0));
+  status.progress = std::max(status.progress, share - kFollowerWeight * std::max(share - get_tape_share(last), 0.0));
   status.tape_time = std::max(status.tape_time, leader.tape_time);
   status.slowest_strategy = (leader.health.is_done ? last : leader).slowest_strategy;
   if (leader.message_count > 0)

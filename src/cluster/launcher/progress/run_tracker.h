@@ -80,6 +80,7 @@ class RunTracker {
   void measure_stalls(const NodeProgress& node, Timestamp now);
   std::map<std::string, Duration> list_longest_stalls() const;
   const NodeProgress& find_slowest_node(bool (*is_selected)(const NodeSpec&)) const;
+  double get_tape_share(const NodeProgress& node) const;
   void update_progress(RunStatus& status) const;
   bool is_lost(NodeIndex index) const;
   NodeSummary summarize_node(NodeIndex index) const;

@@ -115,6 +115,24 @@ TEST(RunTrackerTest, ProgressIgnoresALateStarterUntilTheOthersPassItsStartTime) 
   }
 }
 
+TEST(RunTrackerTest, ProgressCountsMessagesOnceTheSequencerKnowsTheirTotal) {
+  LaunchPlan plan;
+  plan.setup.machines.emplace_back();
+  plan.agents.emplace_back();
+  plan.setup.topology = {{.role = Role::kSequencer}, {.role = Role::kHost, .holds_window = true}};
+  Configuration configuration{.machines = {{}}};
+  configuration.nodes.assign(2, {.machine = 0, .ports = NodePorts{}});
+  RunTracker tracker(plan, configuration);
+  MachineProgress progress{.nodes = {{}, {.health = {.index = 1}, .progress = 0.45, .message_count = 500}}};
+  RunStatus status{.elapsed_seconds = 1};
+  for (const std::uint64_t total_count : {0U, 1000U}) {
+    progress.nodes[0].message_count = total_count;
+    tracker.add_progress(0, progress, kSecond);
+    tracker.update_status(status);
+    EXPECT_EQ(status.progress, total_count == 0 ? 0.45 : 0.5);
+  }
+}
+
 TEST(RunTrackerTest, MeasuresAStallAfterTheFirstPosition) {
   EXPECT_EQ(measure_longest_stall_ms({{1, 0}, {5, 30}}), 4000U);
 }
