@@ -153,8 +153,11 @@ void ControlPeer::handle_report(MachineIndex sender, const MachineReport& report
     // With a wrong MTU, a machine answers heartbeats but never receives a configuration.
     if (committed_.machines[sender].exclusion >= Exclusion::kSilent && leadership_->commit_time) return;
   }
-  if (report.heartbeat_time)
-    leadership_->controller.add_round_trip(sender, now_ - *report.heartbeat_time - report.relay_delay);
+  if (report.heartbeat_time) {
+    // Both the heartbeat and the reply can wait for this process.
+    const Duration own_delay = 2 * leadership_->controller.get_view().machines.at(machine_).health.load.event_delay;
+    leadership_->controller.add_round_trip(sender, now_ - *report.heartbeat_time - report.relay_delay - own_delay);
+  }
   if (!leadership_->controller.handle_report(sender, report, now_)) return;
   if (now_ >= leadership_->next_plan_time) return propose_change();
   next_tick_time_ = std::min(next_tick_time_, leadership_->next_plan_time);

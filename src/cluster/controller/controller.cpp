@@ -73,7 +73,7 @@ bool Controller::handle_report(MachineIndex machine, const MachineReport& report
 
 void Controller::add_round_trip(MachineIndex machine, Duration round_trip) {
   std::deque<Duration>& round_trips = view_.machines[machine].round_trips;
-  round_trips.push_back(round_trip);
+  round_trips.push_back(std::max<Duration>(round_trip, 0));
   if (round_trips.size() > MachineView::kRoundTripCount) round_trips.pop_front();
 }
 

@@ -201,6 +201,17 @@ TEST(ControllerTest, KeepsAMachineThatTheRunSaturates) {
   EXPECT_EQ(launch.get_latest().counters.machines_excluded, 0);
 }
 
+TEST(ControllerTest, SubtractsItsOwnDelayFromRoundTrips) {
+  RunningLaunch launch(6);
+  launch.machines[launch.get_latest().voters.front()].load.event_delay = 150 * kMillisecond;
+  launch.machines[kWorker + 5].link_delay = 200 * kMillisecond;
+  launch.run_for(20 * kSecond);
+  EXPECT_EQ(launch.get_latest().counters.machines_excluded, 0);
+  launch.machines[kWorker + 5].link_delay = 400 * kMillisecond;
+  launch.run_for(20 * kSecond);
+  EXPECT_EQ(launch.list_excluded_machines(), Machines{kWorker + 5});
+}
+
 TEST(ControllerTest, TellsASlowMachineFromOneThatItsPacketsSaturate) {
   RunningLaunch launch(20);
   for (SimulatedMachine& machine : launch.machines)

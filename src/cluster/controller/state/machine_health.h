@@ -65,6 +65,7 @@ struct MachineLoad {
   double packet_rate = 0;         // Per second, to and from other machines. A large packet counts several times.
   std::uint64_t memory_size = 0;  // Of the machine or its cgroup; 0 if it is unknown.
   std::uint64_t available_memory_size = 0;
+  Duration event_delay = 0;  // The mean time for which an event waits for the machine's `lomond node`.
 
   std::uint64_t get_memory_reserve(const ControlSettings& settings) const {
     return static_cast<std::uint64_t>(settings.memory_reserve_share * static_cast<double>(memory_size));
