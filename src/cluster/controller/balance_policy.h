@@ -1,8 +1,7 @@
-// Moves sessions by their measured load, so that the one which will finish last gets a faster or quieter machine.
-// journal/decisions/session-moves.md derives the model.
+// Moves sessions by their measured load, so that those which will finish last get fast machines with quiet peers.
 #pragma once
 
-#include "cluster/controller/load_history.h"
+#include "cluster/controller/balance/placement_model.h"
 #include "cluster/controller/state/configuration_draft.h"
 
 namespace lomond {
@@ -12,12 +11,15 @@ class BalancePolicy {
   void balance_sessions(ConfigurationDraft& draft);
 
  private:
+  PlacementModel model_placement(const ConfigurationDraft& draft, std::vector<std::vector<MachineIndex>> peer_machines);
+  // Returns the critical machines that are due, the slowest first.
+  std::vector<MachineIndex> list_sources(const ConfigurationDraft& draft, const PlacementModel& model);
+
   Timestamp start_time_ = kNever;
   Timestamp next_time_ = 0;
   LoadHistory history_;
   std::map<SessionAssignment, Timestamp> next_move_times_;
-  // After a move, the measurements of both machines describe their former sessions for a while.
-  std::map<MachineIndex, Timestamp> settle_times_;
+  std::map<MachineIndex, Timestamp> next_plan_times_;  // By source.
 };
 
 }  // namespace lomond

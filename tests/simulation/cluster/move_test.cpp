@@ -18,6 +18,11 @@ struct SteppingLaunch : SimulatedLaunch {
 
   const ControlCounters& get_counters() const { return get_latest().counters; }
 
+  // Includes a move that is in progress.
+  std::size_t count_moves(SessionAssignment session) const {
+    return std::ranges::count(get_latest().added_nodes, std::vector{session}, &NodeSpec::sessions);
+  }
+
   bool remove_machine(MachineIndex machine) {
     machines[machine].is_leaving = true;
     return run_until([&] { return !machines[machine].peer; }, kMaxLeavingDuration);
@@ -56,7 +61,10 @@ TEST(MoveTest, MovesTheBusiestSessionToTheFastestMachineOnce) {
   const std::uint64_t record_count = launch.streams[kFirstSession].record_count;
   launch.run_for(60 * kSecond);
   EXPECT_EQ(launch.find_session_machine(kFirstSession), kFirstWorker + 5);
-  EXPECT_EQ(launch.get_counters().sessions_handed_over, 1);
+  for (const auto& [session, stream] : launch.streams) {
+    // Only those that had the fastest machine make room.
+    EXPECT_EQ(launch.count_moves(session), session == kFirstSession || session.strategy_index / 4 == 5 ? 1 : 0);
+  }
   EXPECT_EQ(launch.get_counters().node_failovers, 0);
   const auto running_time =
       static_cast<Duration>(launch.streams[kFirstSession].record_count - record_count) * launch.kStep;
@@ -70,9 +78,9 @@ TEST(MoveTest, LateInARunLeavesOnlyAMachineThatStaysSlower) {
   launch.remaining_share = 0.6;
   launch.machines[kFirstWorker].step_latency = 1.5e-3;
   launch.run_for(10 * kSecond);
-  EXPECT_TRUE(launch.get_latest().added_nodes.empty());
+  EXPECT_EQ(launch.count_moves(kFirstSession), 0);
   launch.run_for(40 * kSecond);
-  EXPECT_EQ(launch.get_latest().moves.size(), 1);
+  EXPECT_EQ(launch.count_moves(kFirstSession), 1);
 }
 
 TEST(MoveTest, StartsNoFollowerWhoseBooksWouldTakeUntilTheEnd) {

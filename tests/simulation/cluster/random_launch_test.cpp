@@ -84,6 +84,8 @@ void draw_settings(SimulatedLaunch& launch) {
                            .machines_per_slow_machine = 1 + random.draw_below(16),
                            .min_critical_share = random.draw_fraction(),
                            .min_gain = 0.2 * random.draw_fraction() - 0.05,
+                           .min_eviction_gain = 0.02 * random.draw_fraction(),
+                           .eviction_margin = 0.2 * random.draw_fraction(),
                            .machines_per_move = 1 + random.draw_below(8),
                            .move_interval = static_cast<Duration>(random.draw_below(10 * kSecond)),
                            .max_immediate_exclusion_count = random.draw_below(4),

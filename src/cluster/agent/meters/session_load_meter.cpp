@@ -9,6 +9,9 @@ namespace {
 
 // Fewer give no reliable mean.
 constexpr double kMinStepCount = 100;
+constexpr std::uint64_t kMinFlushCount = 32;
+// Such flushes have not waited for the core, so they show the speed of the machine and not its load.
+constexpr double kFlushQuantile = 0.25;
 constexpr double kMinSliceCount = 0.1;
 
 double sum_counters(const std::vector<CounterValue>& counters, std::string_view prefix) {
@@ -27,7 +30,16 @@ void SessionLoadMeter::SessionSums::scale_sums(double factor) {
   quorum_time *= factor;
 }
 
+void SessionLoadMeter::add_flushes(const HopLatencies& latencies, Timestamp now) {
+  unused_latencies_.add_latencies(latencies);
+  if (unused_latencies_.count_samples(CommitHop::kFlush) < kMinFlushCount) return;
+  const Duration latency = std::exchange(unused_latencies_, {}).get_percentile(CommitHop::kFlush, kFlushQuantile);
+  flush_latency_ = static_cast<double>(latency) / kSecond;
+  flush_time_ = now;
+}
+
 void SessionLoadMeter::add_status(const NodeSpec& host, const NodeStatus& status, Timestamp now) {
+  if (host.role == Role::kJournal) return add_flushes(status.hop_latencies, now);
   if (!has_dependent_steps(host.path) || status.sessions.empty()) return;
   std::map<std::string_view, const SessionMeasurement*> increments;
   for (const SessionMeasurement& measurement : status.sessions) increments[measurement.stream] = &measurement;
@@ -77,6 +89,7 @@ void SessionLoadMeter::complete_health(MachineHealth& health, Timestamp now) {
     health.session_loads.push_back(sums.load);
   }
   if (step_count >= kMinStepCount) health.quorum_latency = quorum_time / step_count;
+  if (now - flush_time_ <= kSessionLoadPeriod) health.flush_latency = flush_latency_;
 }
 
 }  // namespace lomond

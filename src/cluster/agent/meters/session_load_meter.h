@@ -12,7 +12,7 @@ class SessionLoadMeter {
   explicit SessionLoadMeter(const RunSpec& spec) : spec_(spec) {}
 
   void add_status(const NodeSpec& host, const NodeStatus& status, Timestamp now);
-  // Sets session_loads and quorum_latency.
+  // Sets session_loads, quorum_latency and flush_latency.
   void complete_health(MachineHealth& health, Timestamp now);
 
  private:
@@ -29,7 +29,12 @@ class SessionLoadMeter {
     void scale_sums(double factor);
   };
 
+  void add_flushes(const HopLatencies& latencies, Timestamp now);
+
   const RunSpec& spec_;
+  HopLatencies unused_latencies_;  // Since flush_time_.
+  double flush_latency_ = 0;
+  Timestamp flush_time_ = 0;
   std::map<SessionAssignment, SessionSums> sessions_;
 };
 

@@ -57,11 +57,15 @@ struct ControlSettings {
   // Of the slowest session's position. A replay that is further behind leaves a slow machine.
   double min_replay_progress = 0.7;
   // A machine is relieved only if its remaining time is this near to the longest.
-  double min_critical_share = 0.75;
+  double min_critical_share = 0.85;
   // A session that waits longer for the feed is not what the run waits for.
   double min_active_share = 0.7;
   // Of the time that the machine needs for the whole tape. It covers the errors of the prediction.
-  double min_gain = 0.04;
+  double min_gain = 0.05;
+  // Likewise, for the move of a session that only delays the slowest one, which does not pause for it.
+  double min_eviction_gain = 0.005;
+  // Likewise: how much sooner the target of such a move must finish, unless the move gains min_gain.
+  double eviction_margin = 0.12;
   // Of the source's time. A slower follower would need longer than the day so far to catch up.
   double max_follower_share = 0.55;
   // One move can balance the load at a time, and one more for this many machines.
@@ -69,7 +73,7 @@ struct ControlSettings {
   // A session stays this long after the start of a move, so that its load is measured on its new machine.
   Duration move_interval = 2 * kSessionLoadPeriod;
   // Of the run so far: the period over which loads are averaged. It also lengthens move_interval.
-  double history_share = 0.2;
+  double history_share = 0.3;
   // A wider outage is more likely to end than to be worth the restarts, so it must last for the failure timeout.
   std::size_t max_immediate_exclusion_count = 2;
   // Each new host builds its own books, so a wider spread costs more than it gains.

@@ -127,6 +127,7 @@ struct MachineHealth {
   std::uint64_t free_disk_size = 0;
   double other_load = 0;                // The planned load of the other runs' nodes.
   std::vector<HostMemory> host_memory;  // Only while its memory is low.
+  double flush_latency = 0;  // In seconds: the recent first quartile of its replicas' flushes; 0 if there were too few.
 };
 
 }  // namespace lomond

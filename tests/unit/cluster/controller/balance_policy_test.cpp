@@ -37,11 +37,14 @@ class BalancePolicyTest : public testing::Test {
     view.machines[machine].health.quorum_latency = latency;
   }
 
-  // Of the first session.
-  MachineIndex find_target() const {
+  MachineIndex find_target(std::uint32_t strategy_index = 0) const {
     ConfigurationDraft draft(setup, view, configuration);
     BalancePolicy().balance_sessions(draft);
-    return draft.moves.empty() ? kNoMachine : draft.nodes[draft.moves.front().successor].machine;
+    for (const SessionMove& move : draft.moves) {
+      if (draft.get_spec(move.successor).sessions.front().strategy_index == strategy_index)
+        return draft.nodes[move.successor].machine;
+    }
+    return kNoMachine;
   }
 
   LaunchSetup setup;
@@ -55,6 +58,39 @@ TEST_F(BalancePolicyTest, AvoidsThePeersOfAnotherSlowSession) {
   EXPECT_EQ(find_target(), 4);
   set_load(3, 1000, 2.3e-3);
   EXPECT_EQ(find_target(), 7);
+}
+
+TEST_F(BalancePolicyTest, MovesALighterSessionOffAPeerOfTheSlowest) {
+  set_load(0, 1000, 2e-3);
+  set_load(1, 500, 2e-3);
+  EXPECT_EQ(find_target(0), kNoMachine);
+  EXPECT_GE(find_target(1), kGroupSize);
+  EXPECT_LT(find_target(1), kMachineWithoutReplica);
+}
+
+TEST_F(BalancePolicyTest, VacatesTheFastestMachineForTheSlowestSession) {
+  set_load(4, 500, 1.2e-3);
+  EXPECT_EQ(find_target(0), 4);
+  EXPECT_NE(find_target(4), kNoMachine);
+}
+
+TEST_F(BalancePolicyTest, JudgesAMachineWithoutSessionsByItsFlushes) {
+  for (const MachineIndex idle_machine : {4U, 7U}) view.machines[idle_machine].health = {};
+  for (const MachineIndex fastest_machine : {4U, 7U}) {
+    for (MachineIndex machine = 0; machine < kMachineWithoutReplica; ++machine)
+      view.machines[machine].health.flush_latency = machine == fastest_machine ? 100e-6 : 200e-6;
+    EXPECT_EQ(find_target(), fastest_machine);
+  }
+}
+
+TEST_F(BalancePolicyTest, AvoidsAMachineThatOnlyAnotherRunKeepsBusy) {
+  for (MachineIndex machine = 1; machine < kMachineCount; ++machine)
+    view.machines[machine].health = {.load = {.idle_share = 0.1, .probe_time = 1}, .other_load = 100};
+  set_load(kMachineWithoutReplica, 1000, 1.4e-3);
+  set_load(0, 1000, 6e-3);
+  view.machines[5].health.load.idle_share = 0.9;
+  configuration.machines[kMachineWithoutReplica].exclusion = Exclusion::kFaulty;
+  EXPECT_EQ(find_target(), 5);
 }
 
 TEST_F(BalancePolicyTest, TakesNoWaitForOtherSessionsForComputation) {
