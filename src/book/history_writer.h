@@ -5,6 +5,7 @@
 
 #include "book/image_format.h"
 #include "book/order_book.h"
+#include "book/preload.h"
 
 namespace lomond {
 
@@ -19,12 +20,12 @@ class HistoryWriter {
   // The book calls the remaining functions as it changes.
   void end_event() { ++event_index_; }
 
-  // Unless these are inlined early, g++ finds them free of side effects and removes the calls.
-  [[gnu::always_inline]] void prefetch_link(OrderSlot slot) const { __builtin_prefetch(&links_[slot]); }
-  [[gnu::always_inline]] void prefetch_neighbours(OrderSlot slot) const {
-    prefetch_link(links_[slot].next);
-    prefetch_link(links_[slot].previous);
+  void load_link(OrderSlot slot) const { load_cache_line(&links_[slot]); }
+  void load_neighbours(OrderSlot slot) const {
+    load_link(links_[slot].next);
+    load_link(links_[slot].previous);
   }
+  // Unless this is inlined early, g++ finds it free of side effects and removes the calls.
   [[gnu::always_inline]] void prefetch_output() const {
     constexpr std::size_t kEntriesAhead = 32;
     __builtin_prefetch(log_end_ + kEntriesAhead, 1);

@@ -3,16 +3,17 @@
 #include "book/history_writer.h"
 #include "book/market_notices.h"
 #include "book/partition_normalizer.h"
+#include "book/preload.h"
 
 namespace lomond {
 namespace {
 
-constexpr std::size_t kPrefetchDistance = 14;  // Messages.
-constexpr std::size_t kStreamPrefetchDistance = 80;
+constexpr std::size_t kBlockSize = 1024;  // Messages.
+constexpr std::size_t kEventPrefetchDistance = 28;
 
 struct NoHistory {
-  void prefetch_link(OrderSlot) const {}
-  void prefetch_neighbours(OrderSlot) const {}
+  void load_link(OrderSlot) const {}
+  void load_neighbours(OrderSlot) const {}
   void prefetch_output() const {}
   void end_event() {}
   void add_level(LevelIndex, LevelIndex) {}
@@ -30,19 +31,6 @@ template <typename... Arguments>
 
 std::uint32_t saturate_quantity(std::uint64_t quantity) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(quantity, std::numeric_limits<std::uint32_t>::max()));
-}
-
-// Loads `memory` into the cache if message_count messages would touch much of it, and returns whether it did.
-// It uses loads, because a burst of prefetch instructions has little effect; see journal/decisions/book-building.md.
-bool preload_memory(std::span<const std::byte> memory, std::size_t message_count) {
-  constexpr std::size_t kCacheLineSize = 64;
-  constexpr std::size_t kMaxSize = 128 << 10;
-  if (memory.size() > std::min(2 * kCacheLineSize * message_count, kMaxSize)) return false;
-  const volatile std::byte* bytes = memory.data();
-  for (std::size_t offset = 0; offset < memory.size(); offset += kCacheLineSize) {
-    [[maybe_unused]] const std::byte byte = bytes[offset];
-  }
-  return true;
 }
 
 // Returns the order reference if the message has one, and otherwise any number.
@@ -96,15 +84,32 @@ std::uint8_t hash_price(std::uint32_t price) { return price * 0x9DBDFEA84145DD5C
 
 }  // namespace
 
-// Returns whether the orders are among the loaded arrays.
-bool OrderBook::preload_arrays(std::size_t message_count) const {
+void OrderBook::preload_arrays(std::size_t message_count) const {
   for (const auto memory :
-       {references_.get_memory(), std::as_bytes(std::span(free_slots_)), std::as_bytes(std::span(levels_)),
+       {references_.get_recent_memory(), std::as_bytes(std::span(levels_)),
         std::as_bytes(std::span<const std::uint16_t>(level_cache_)), std::as_bytes(std::span(free_levels_)),
         ladders_[0].get_memory(), ladders_[1].get_memory()}) {
     preload_memory(memory, message_count);
   }
-  return preload_memory(std::as_bytes(std::span(orders_)), message_count);
+}
+
+// Loads the orders up to max_reference that `messages` change. Each loop reads what the previous one has loaded, and
+// has no unpredictable branch, so its cache misses overlap.
+template <typename History>
+void OrderBook::preload_orders(MessageBatch messages, std::uint64_t max_reference, const History& history) const {
+  std::array<std::uint64_t, kBlockSize> values;
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    values[count] = predict_reference(messages[index]);
+    count += values[count] <= max_reference ? 1 : 0;
+  }
+  const std::span slots(values.data(), count);
+  for (std::uint64_t& value : slots) value = references_.predict_slot(value);
+  for (const std::uint64_t slot : slots) {
+    load_cache_line(&orders_[slot]);
+    history.load_link(slot);
+  }
+  for (const std::uint64_t slot : slots) history.load_neighbours(slot);
 }
 
 template <typename History>
@@ -253,35 +258,22 @@ template <typename History>
 
 template <bool kWritesEvents, typename History>
 void OrderBook::apply_batch(MessageBatch messages, MarketEvent* __restrict events, History& history) {
-  const std::size_t prefetch_end = preload_arrays(messages.size()) ? 0 : messages.size();
-  for (std::size_t index = 0; index < std::min(prefetch_end, 2 * kPrefetchDistance); ++index) {
-    references_.prefetch_bucket(predict_reference(messages[index]));
-  }
-  // A message's bucket, then its order, then its neighbours are prefetched; each stage reads what the last one fetched.
-  std::array<OrderSlot, 8> prefetched_slots{};
-  for (std::size_t index = 0; index < messages.size(); ++index) {
-    if (index + 2 * kPrefetchDistance < prefetch_end) {
-      references_.prefetch_bucket(predict_reference(messages[index + 2 * kPrefetchDistance]));
-    }
-    // Among those scattered accesses, the hardware prefetcher falls behind on the sequential ones.
-    if (index + 2 * kStreamPrefetchDistance < prefetch_end) {
-      __builtin_prefetch(&messages.frame_offsets[index + 2 * kStreamPrefetchDistance]);
-      __builtin_prefetch(messages.chunk + messages.frame_offsets[index + kStreamPrefetchDistance]);
-      if constexpr (kWritesEvents) __builtin_prefetch(&events[index + 2 * kPrefetchDistance], 1);
-      history.prefetch_output();
-    }
-    if (index + kPrefetchDistance < prefetch_end) {
-      const OrderSlot slot = references_.predict_slot(predict_reference(messages[index + kPrefetchDistance]));
-      __builtin_prefetch(&orders_[slot]);
-      history.prefetch_link(slot);
-      history.prefetch_neighbours(std::exchange(prefetched_slots[index % prefetched_slots.size()], slot));
-    }
-    if constexpr (kWritesEvents) {
-      apply_message(messages[index], events[index], history);
-      describe_best_levels(events[index]);
-    } else {
-      MarketEvent unused_event;
-      apply_message(messages[index], unused_event, history);
+  preload_arrays(messages.size());
+  const std::uint64_t max_cold_reference = references_.get_max_reference();
+  for (std::size_t first = 0; first < messages.size(); first += kBlockSize) {
+    const MessageBatch block{messages.chunk,
+                             messages.frame_offsets.subspan(first, std::min(kBlockSize, messages.size() - first))};
+    preload_orders(block, max_cold_reference, history);
+    for (std::size_t index = 0; index < block.size(); ++index) {
+      if constexpr (kWritesEvents) {
+        __builtin_prefetch(events + kEventPrefetchDistance, 1);
+        history.prefetch_output();
+        apply_message(block[index], *events, history);
+        describe_best_levels(*events++);
+      } else {
+        MarketEvent unused_event;
+        apply_message(block[index], unused_event, history);
+      }
     }
   }
 }

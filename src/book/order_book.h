@@ -5,8 +5,8 @@
 
 #include "book/event_rules.h"
 #include "book/matching_notes.h"
+#include "book/order_directory.h"
 #include "book/price_ladder.h"
-#include "book/reference_table.h"
 #include "protocol/itch.h"
 
 namespace lomond {
@@ -59,12 +59,14 @@ class OrderBook {
   void remove_shares(itch::MessageView message, MarketEvent& event, History& history);
   template <typename History>
   LevelIndex find_or_add_level(Level empty_level, History& history);
-  bool preload_arrays(std::size_t message_count) const;
+  void preload_arrays(std::size_t message_count) const;
+  template <typename History>
+  void preload_orders(MessageBatch messages, std::uint64_t max_reference, const History& history) const;
   void remove_level(LevelIndex level);
   void add_free_slot();
   void describe_best_levels(MarketEvent& event) const;
 
-  ReferenceTable references_;
+  OrderDirectory references_;
   std::vector<BookOrder> orders_ = std::vector<BookOrder>(kFirstOrderSlot);
   std::vector<OrderSlot> free_slots_;
   std::vector<Level> levels_ = std::vector<Level>(2);  // The first two are the ladders' sentinels.

@@ -24,9 +24,12 @@ class ReferenceTable {
     std::size_t bucket_index = 0;
   };
 
-  [[gnu::always_inline]] void prefetch_bucket(std::uint64_t reference) const {
-    __builtin_prefetch(&buckets_[get_home_index(hash_reference(reference))]);
-  }
+  // Requires a power of two above 1.
+  explicit ReferenceTable(std::size_t bucket_count = 2)
+      : buckets_(bucket_count), shift_(std::countl_zero(bucket_count) + 1) {}
+
+  std::size_t get_bucket_count() const { return buckets_.size(); }
+  std::size_t get_capacity() const { return buckets_.size() * kMaxMeanBucketSize; }
   std::span<const std::byte> get_memory() const { return std::as_bytes(std::span(buckets_)); }
   // Returns the probable slot of `reference`, or kNoSlot, without a branch and without reading an order.
   OrderSlot predict_slot(std::uint64_t reference) const {
@@ -55,14 +58,31 @@ class ReferenceTable {
 
   // Makes room for an order in every slot. Required whenever `orders` has grown by one.
   void reserve_slots(std::span<const BookOrder> orders) {
-    if (orders.size() > buckets_.size() * kMaxMeanBucketSize) double_capacity(orders.data());
+    if (orders.size() > get_capacity())
+      insert_orders(std::exchange(*this, ReferenceTable(2 * buckets_.size())), orders.data());
   }
 
-  // Returns false if `reference` is present.
-  [[gnu::always_inline]] bool insert_order(std::uint64_t reference, OrderSlot slot, const BookOrder* orders) {
-    if (find_order(reference, orders).slot != kNoSlot) return false;
-    store_slot(slot, hash_reference(reference));
-    return true;
+  // Requires room, and that `reference` is absent.
+  [[gnu::always_inline]] void insert_order(std::uint64_t reference, OrderSlot slot) {
+    const std::uint64_t hash = hash_reference(reference);
+    std::size_t index = get_home_index(hash);
+    for (; (~buckets_[index].control & kLaneMask) == 0; index = get_next_index(index))
+      buckets_[index].add_to_overflow_count(1);
+    Bucket& bucket = buckets_[index];
+    const int lane = get_first_lane(~bucket.control & kLaneMask);
+    bucket.control |= get_tag(hash) << 8 * lane;
+    bucket.slots[lane] = slot;
+  }
+
+  // As insert_order for each order of `other`. Separate loops without unpredictable branches overlap the cache misses.
+  [[gnu::noinline]] void insert_orders(const ReferenceTable& other, const BookOrder* orders) {
+    std::vector<std::pair<OrderSlot, std::uint64_t>> entries;
+    for (const Bucket& bucket : other.buckets_) {
+      for (std::uint64_t lanes = bucket.control & kLaneMask; lanes != 0; lanes &= lanes - 1)
+        entries.emplace_back(bucket.slots[get_first_lane(lanes)], 0);
+    }
+    for (auto& [slot, reference] : entries) reference = orders[slot].reference;
+    for (const auto& [slot, reference] : entries) insert_order(reference, slot);
   }
 
   [[gnu::always_inline]] void erase_order(std::uint64_t reference, Position position) {
@@ -106,28 +126,8 @@ class ReferenceTable {
   std::size_t get_next_index(std::size_t index) const { return (index + 1) & (buckets_.size() - 1); }
   std::uint64_t get_tag(std::uint64_t hash) const { return (hash >> (shift_ - 7) & 0x7F) | 0x80; }
 
-  [[gnu::always_inline]] void store_slot(OrderSlot slot, std::uint64_t hash) {
-    std::size_t index = get_home_index(hash);
-    for (; (~buckets_[index].control & kLaneMask) == 0; index = get_next_index(index))
-      buckets_[index].add_to_overflow_count(1);
-    Bucket& bucket = buckets_[index];
-    const int lane = get_first_lane(~bucket.control & kLaneMask);
-    bucket.control |= get_tag(hash) << 8 * lane;
-    bucket.slots[lane] = slot;
-  }
-
-  [[gnu::noinline]] void double_capacity(const BookOrder* orders) {
-    --shift_;
-    for (const Bucket& bucket : std::exchange(buckets_, std::vector<Bucket>(2 * buckets_.size()))) {
-      for (std::uint64_t lanes = bucket.control & kLaneMask; lanes != 0; lanes &= lanes - 1) {
-        const OrderSlot slot = bucket.slots[get_first_lane(lanes)];
-        store_slot(slot, hash_reference(orders[slot].reference));
-      }
-    }
-  }
-
-  std::vector<Bucket> buckets_ = std::vector<Bucket>(2);
-  int shift_ = 63;
+  std::vector<Bucket> buckets_;
+  int shift_;
 };
 
 }  // namespace lomond
