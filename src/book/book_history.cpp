@@ -124,9 +124,8 @@ void BookHistory::prefetch_version(BookVersion version) const {
 
 BookOrder BookHistory::get_order(OrderIndex index, BookVersion version) const {
   BookOrder order = sections_.orders.get_elements(image_)[index];
-  if (order.level < kChangeListFlag) return order;
-  const auto offsets = sections_.change_offsets.get_elements(image_).subspan(order.level - kChangeListFlag, 2);
-  const auto changes = sections_.changes.get_elements(image_).first(offsets[1]).subspan(offsets[0]);
+  const std::span<const std::uint32_t> offsets = sections_.change_offsets.get_elements(image_);
+  const auto changes = sections_.changes.get_elements(image_).first(offsets[index + 1]).subspan(offsets[index]);
   const auto later_change = std::ranges::lower_bound(changes, version, {}, &OrderChange::event_index);
   if (later_change != changes.begin()) {
     order.shares = std::prev(later_change)->shares;

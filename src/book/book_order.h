@@ -14,15 +14,13 @@ using OrderIndex = std::uint32_t;
 // Each side is one circular list in price-time priority, whose sentinel is in slot get_side_index(side).
 inline constexpr OrderSlot kFirstOrderSlot = 2;
 
-inline constexpr std::uint32_t kChangeListFlag = 1U << 31;
-
 struct alignas(32) BookOrder {
   TapeKey key = 0;  // Of the add or replace.
   std::uint64_t reference = 0;
   std::uint32_t price = 0;
   std::uint32_t shares = 0;  // 0 in a sentinel or a free slot.
-  LevelIndex level = 0;  // In an image, an order with changes has kChangeListFlag and the index of their list instead.
-  OrderIndex next = 0;   // In a book, valid only between the calls of a HistoryWriter.
+  LevelIndex level = 0;      // Meaningful only in a book.
+  OrderIndex next = 0;       // Meaningful only in an image.
 };
 
 // The values of an order after an event changed one of them.

@@ -47,15 +47,15 @@ class HistoryWriter {
     links_[next].previous = slot;
     links_[slot] = {next, previous, index, order.shares};
     orders_[index] = {order.key, order.reference, order.price, order.shares, order.level, links_[next].index};
-    mark_slot(slot);
-    log_change(previous, index);
+    log_change(links_[previous], index);
   }
 
   // order.shares is what remains.
   [[gnu::always_inline]] void reduce_order(OrderSlot slot, const BookOrder& order) {
-    links_[slot].shares = order.shares;
+    Link& link = links_[slot];
+    link.shares = order.shares;
     *reductions_end_++ = {event_index_, order.shares};
-    log_change(slot, links_[links_[slot].next].index);
+    log_change(link, links_[link.next].index);
   }
 
   [[gnu::always_inline]] void remove_order(OrderSlot slot, LevelIndex level) {
@@ -65,8 +65,7 @@ class HistoryWriter {
     links_[next].previous = previous;
     // Arithmetic, because a branch on whether the order is last in its level is unpredictable.
     last_slots_[level] += (previous - slot) * static_cast<OrderSlot>(last_slots_[level] == slot);
-    log_change(previous, links_[next].index);
-    add_change_list(links_[slot]);
+    log_change(links_[previous], links_[next].index);
   }
 
  private:
@@ -74,35 +73,19 @@ class HistoryWriter {
     OrderSlot next = 0;
     OrderSlot previous = 0;
     OrderIndex index = 0;
-    std::uint32_t shares = 0;        // A copy, so that a change of `next` does not load the order.
-    std::uint32_t change_count = 0;  // Those that have no list yet.
+    std::uint32_t shares = 0;  // A copy, so that a change of `next` does not load the order.
   };
 
   struct LoggedChange {
     OrderIndex order_index;
-    std::uint32_t list_index;  // Among the changes of that order.
     OrderChange change;
   };
 
-  void mark_slot(OrderSlot slot) { changed_slots_[slot / 64] |= std::uint64_t{1} << slot % 64; }
-
-  [[gnu::always_inline]] void log_change(OrderSlot slot, OrderIndex next) {
-    Link& link = links_[slot];
-    mark_slot(slot);
-    *log_end_++ = {link.index, link.change_count++, {event_index_, link.shares, next}};
+  [[gnu::always_inline]] void log_change(const Link& link, OrderIndex next) {
+    *log_end_++ = {link.index, {event_index_, link.shares, next}};
   }
 
-  // Reserves the list of an order that changes no more. Without a branch, because about half have no change.
-  [[gnu::always_inline]] void add_change_list(Link& link) {
-    const std::uint32_t change_count = std::exchange(link.change_count, 0);
-    const auto has_list = static_cast<std::uint32_t>(change_count != 0);
-    orders_[link.index].level = (kChangeListFlag | list_count_) & -has_list;
-    first_changes_[link.index] = change_offsets_[list_count_] = listed_change_count_;
-    list_count_ += has_list;
-    listed_change_count_ += change_count;
-  }
-
-  void build_queues(OrderBook& book);
+  void build_queues(const OrderBook& book);
 
   std::vector<Link> links_;  // By slot.
   // By level: the predecessor of its next order. For a new level, that is the last order of the next better one.
@@ -111,11 +94,6 @@ class HistoryWriter {
   // Valid during write_history.
   BookOrder* orders_ = nullptr;
   LoggedChange* log_end_ = nullptr;
-  std::uint32_t* first_changes_ = nullptr;  // By OrderIndex: where its list starts. Valid only if it has one.
-  std::uint64_t* changed_slots_ = nullptr;  // A bitmap of the slots with a new order or a change.
-  std::uint32_t* change_offsets_ = nullptr;
-  std::uint32_t list_count_ = 0;
-  std::uint32_t listed_change_count_ = 0;
   OrderReduction* reductions_end_ = nullptr;
   OrderIndex order_count_ = 0;
   std::uint32_t event_index_ = 0;

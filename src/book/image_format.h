@@ -10,7 +10,7 @@
 
 namespace lomond {
 
-inline constexpr std::uint32_t kImageVersion = 6;
+inline constexpr std::uint32_t kImageVersion = 5;
 
 // An array at a byte offset from the start of the image.
 template <typename Element>
@@ -64,8 +64,8 @@ struct InstrumentSections {
   // In key order. Locate 0: every S. Others: the first R, the last H and h before the slice, and every H and h in it.
   Section<StatusMessage> statuses;
   Section<BookOrder> orders;                 // By OrderIndex, as of the start of the slice or as added.
-  Section<std::uint32_t> change_offsets;     // List n is changes [change_offsets[n], change_offsets[n + 1]).
-  Section<OrderChange> changes;              // Each order's list is by event index.
+  Section<std::uint32_t> change_offsets;     // The changes of order n are [change_offsets[n], change_offsets[n + 1]).
+  Section<OrderChange> changes;              // By order, then event index.
   Section<OrderReduction> reductions;        // By event index. Unused entries at the end have the default value.
   Section<std::uint32_t> cross_indices;      // Of the kAuctionTrade events, ascending.
   Section<SideThresholds> threshold_tree;    // See BookHistory.

@@ -35,7 +35,6 @@ class OrderBook {
 
   // Indexed by slot; includes sentinels and free slots.
   std::span<const BookOrder> get_orders() const { return orders_; }
-  void set_next_order(OrderSlot slot, OrderSlot next) { orders_[slot].next = next; }
   Side get_side(const BookOrder& order) const { return levels_[order.level].get_side(); }
   std::size_t get_level_capacity() const { return levels_.size(); }
   MatchingNotes& get_notes() { return notes_; }

@@ -279,7 +279,7 @@ class PartitionNormalizer::Implementation {
     if (!build_book_index_) return;
     sections.statuses = layout.add_section<StatusMessage>(instrument.statuses.size());
     sections.orders = layout.add_section<BookOrder>(instrument.book.get_orders().size() + instrument.growth.add_count);
-    sections.change_offsets = layout.add_section<std::uint32_t>(instrument.growth.change_count + 1);
+    sections.change_offsets = layout.add_section<std::uint32_t>(sections.orders.count + 1);
     sections.changes = layout.add_section<OrderChange>(instrument.growth.change_count);
     sections.reductions = layout.add_section<OrderReduction>(instrument.growth.max_reduction_count);
     sections.cross_indices = layout.add_section<std::uint32_t>(instrument.cross_indices.size());
