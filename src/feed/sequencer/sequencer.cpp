@@ -15,18 +15,23 @@ namespace {
 
 // Starting a thread costs as much as processing a smaller slice.
 constexpr std::uint32_t kMinPipelinedMessages = 1024;
+// With fewer threads, compressing takes longer than reading and cutting together.
+constexpr std::size_t kMinReadAheadThreadCount = 4;
+constexpr std::size_t kReadAheadSizePerMessage = 16;  // Half a slice.
 
 std::unique_ptr<SliceSupplier> open_slice_supplier(const SequencerConfig& config) {
   if (config.earlier_store != nullptr)
     return std::make_unique<SliceCopier>(*config.earlier_store, config.selection, config.thread_count);
-  return std::make_unique<SliceCutter>(CutterConfig{config.tape_path, config.slice_messages, config.end_time,
-                                                    config.tick_duration, config.tick_start_time, config.max_chunk_size,
-                                                    config.busy_tick_duration});
+  CutterConfig cutter{config.tape_path,       config.slice_messages, config.end_time,          config.tick_duration,
+                      config.tick_start_time, config.max_chunk_size, config.busy_tick_duration};
+  if (config.thread_count >= kMinReadAheadThreadCount)
+    cutter.read_ahead_size = kReadAheadSizePerMessage * config.slice_messages;
+  return std::make_unique<SliceCutter>(cutter);
 }
 
-// A pipeline of three stages: cutting, which is serial; validating and compressing, by partition; and writing.
-// It always cuts from the start and compares the inherited slices, so the whole feed follows from the bytes that it has
-// hashed.
+// A pipeline of four stages: reading and cutting, which are serial; validating and compressing, by partition; and
+// writing. It always cuts from the start and compares the inherited slices, so the whole feed follows from the bytes
+// that it has hashed.
 class Sequencer {
  public:
   Sequencer(JournalStore& store, const SequencerConfig& config)

@@ -71,6 +71,8 @@ SliceCutter::SliceCutter(const CutterConfig& config)
       estimated_tape_size_(estimate_tape_size(config.tape_path, reader_.is_compressed())) {
   LOMOND_CHECK(config.slice_messages > 0, "slice_messages={}", config.slice_messages);
   first_sequences_.fill(1);
+  if (config.read_ahead_size > 0 && config.end_time == kNever)
+    read_ahead_tape_.emplace(reader_, config.read_ahead_size);
 }
 
 CutSlice SliceCutter::cut_slice() {
@@ -138,9 +140,8 @@ bool SliceCutter::is_tick_busy(const Extents& tick_start) const {
 // Returns the timestamp that the next message will get, or nullopt at the end.
 std::optional<Timestamp> SliceCutter::peek_time() {
   if (block_.empty()) {
-    const std::optional<TapeBlock> block = reader_.read_block();
-    if (!block) return std::nullopt;
-    block_ = block->bytes;
+    block_ = read_ahead_tape_ ? read_ahead_tape_->read_block() : reader_.read_block().value_or(TapeBlock{}).bytes;
+    if (block_.empty()) return std::nullopt;
   }
   const Timestamp time = get_key_time(assign_key(get_first_message(block_).get_timestamp(), last_key_));
   if (time >= kMaxTimestamp) {

@@ -3,6 +3,7 @@
 
 #include <unordered_set>
 
+#include "feed/sequencer/read_ahead_tape.h"
 #include "feed/storage/manifest.h"
 #include "tape/tape_reader.h"
 
@@ -21,6 +22,8 @@ struct CutterConfig {
   Duration busy_tick_duration = 0;
   // A slice also ends when all its chunks reach this size, because a publisher sends them in one frame.
   std::uint32_t max_slice_size = 192 << 20;
+  // Another thread reads this many bytes ahead. It is ignored with an end_time, after which the tape may be invalid.
+  std::size_t read_ahead_size = 0;
 };
 
 struct CutSlice {
@@ -71,6 +74,7 @@ class SliceCutter final : public SliceSupplier {
   TapePosition position_;
   TapeDigest digest_;
   TapeReader reader_;
+  std::optional<ReadAheadTape> read_ahead_tape_;
   double estimated_tape_size_;
   ByteSpan block_;                        // The unread part of the reader's block.
   std::uint64_t slice_start_offset_ = 0;  // In the tape.

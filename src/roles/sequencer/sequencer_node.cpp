@@ -1,6 +1,8 @@
 // The sequencer: journals the tape, a little ahead of the live path.
 #include <condition_variable>
 
+#include "base/log.h"
+#include "base/parallel.h"
 #include "feed/sequencer/feed_writer.h"
 #include "feed/sequencer/sequencer.h"
 #include "journal/client/replicated_store.h"
@@ -19,6 +21,15 @@ namespace {
 constexpr SliceIndex kLeadSlices = 20;
 // A commit waits for the slowest of the feed's groups, and then for the manifests.
 constexpr std::size_t kUnpacedBatchSlices = 8;
+
+// It takes all cores of a machine without a host. A second thread works while the first waits for a commit.
+std::size_t choose_sequencer_thread_count(const NodeContext& context) {
+  constexpr std::size_t kMaxThreadCount = 16;
+  bool has_local_host = false;
+  for (NodeIndex index = 0; const NodeSpec& node : context.get_topology())
+    has_local_host |= context.get_directory().is_node_colocated(index++) && node.role == Role::kHost;
+  return std::clamp<std::size_t>(has_local_host ? get_bulk_thread_count() : get_core_count(), 2, kMaxThreadCount);
+}
 
 }  // namespace
 
@@ -46,9 +57,9 @@ void run_sequencer_node(NodeContext& context) {
     SequencerConfig config{.tape_path = spec.tape_path,
                            .slice_messages = spec.cluster.slice_messages,
                            .checkpoint_slices = spec.cluster.checkpoint_slices,
-                           // A second thread works while the first waits for a commit.
-                           .thread_count = std::max<std::size_t>(2, get_bulk_thread_count()),
+                           .thread_count = choose_sequencer_thread_count(context),
                            .expected_tape_hash = context.get_record().tape_hash};
+    log_info("compressing the tape on {} threads", config.thread_count);
     // On a cluster, the run may have started with another machine's copy of the tape.
     if (TapeFile(config.tape_path).compare_with_run(context.get_record()) == TapeMatch::kDifferent) {
       throw InputError("the sequencer's tape {} differs from the one with which the run started",

@@ -166,9 +166,12 @@ TEST(SequencerTest, JournalsTheSameTapeForEverySliceSizeAndThreadCount) {
   const Bytes tape = generate_test_tape(30'000, 300);
   const Bytes expected = add_ordinals(tape);
   for (const std::uint32_t slice_messages : {7U, 10'000U, 1'000'000U}) {
-    MemoryStore store;
-    sequence_tape(store, tape, {.slice_messages = slice_messages, .checkpoint_slices = 2000, .thread_count = 3});
-    EXPECT_TRUE(read_sequenced_tape(store) == expected) << slice_messages;
+    for (const std::size_t thread_count : {3, 4}) {
+      MemoryStore store;
+      sequence_tape(store, tape,
+                    {.slice_messages = slice_messages, .checkpoint_slices = 2000, .thread_count = thread_count});
+      EXPECT_TRUE(read_sequenced_tape(store) == expected) << slice_messages;
+    }
   }
 }
 
@@ -281,9 +284,11 @@ TEST(SequencerTest, NamesTheFirstFaultOfABadTape) {
   itch::append_system_event(tapes[2], kMaxTapeKey, itch::kEndOfMessages);
   tapes[3].push_back(0);
   for (const Bytes& tape : tapes) {
-    MemoryStore store;
-    const std::string error = get_input_error(store, tape, {.thread_count = 2});
-    EXPECT_TRUE(error.starts_with("byte offset 82, message index 2: ")) << error;
+    for (const std::size_t thread_count : {2, 4}) {
+      MemoryStore store;
+      const std::string error = get_input_error(store, tape, {.thread_count = thread_count});
+      EXPECT_TRUE(error.starts_with("byte offset 82, message index 2: ")) << error;
+    }
   }
 }
 
