@@ -126,7 +126,12 @@ void VenueClient::set_request(Timestamp watermark, Duration forecast_duration, b
 void VenueClient::save_local_reports() {
   if (local_venue_ == nullptr) return;
   try {
-    const ExchangeReply& reply = *local_venue_->exchange_orders(*step_.request);
+    const ExchangeReply* local_reply = local_venue_->exchange_orders(*step_.request);
+    if (local_reply == nullptr) {
+      local_venue_ = nullptr;
+      return;
+    }
+    const ExchangeReply& reply = *local_reply;
     const auto reports = log_.find_new_reports(reply);
     // A reply with a checkpoint needs a commit of its own anyway.
     if (!reports || !reply.state.empty()) return;

@@ -129,7 +129,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
         const Duration start_cpu_time = get_thread_cpu_time();
         part = books->builder->build_slice(allocate_image);
         book_cpu_time_ += get_thread_cpu_time() - start_cpu_time;
-        if (part && !has_ticks_ && !part->view.has_book_index) ++unindexed_slice_count_;
+        if (part && builds_book_index_ && !part->view.has_book_index) ++unindexed_slice_count_;
         if (part && !has_ticks_ && window_.get_sessions().size() >= kMinRankingSessionCount) rank_events(part->view);
       }
       if (!part) return window_.wait_for_space(kNoSlice - 1);
@@ -179,13 +179,12 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
     const auto get_symbols = [this](const SessionAssignment& session) {
       return spec_.strategies[session.strategy_index].sim.strategy.symbols;
     };
-    return {
-        .selection = unite_selections(sessions, get_symbols),
-        .excluded_partitions = ~partitions,
-        .build_book_index = !has_ticks_ && std::ranges::any_of(sessions, needs_book_index, &SessionAssignment::path),
-        .can_omit_book_index = std::bind_front(&WindowBuilder::can_omit_book_index, this),
-        .thread_count = has_ticks_ ? 1 : get_bulk_thread_count(),
-        .first_slice = first_slice};
+    return {.selection = unite_selections(sessions, get_symbols),
+            .excluded_partitions = ~partitions,
+            .build_book_index = builds_book_index_,
+            .can_omit_book_index = std::bind_front(&WindowBuilder::can_omit_book_index, this),
+            .thread_count = has_ticks_ ? 1 : get_bulk_thread_count(),
+            .first_slice = first_slice};
   }
 
   const WindowBuilderConfig config_;
@@ -193,6 +192,8 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   const RunSpec& spec_ = config_.context.get_spec();
   const bool has_ticks_ = config_.context.get_clock_policy().uses_ticks(config_.context.get_node().path);
   const std::size_t shard_count_ = has_ticks_ ? choose_tick_shard_count(spec_.cluster) : 1;
+  const bool builds_book_index_ =
+      !has_ticks_ && std::ranges::any_of(window_.get_sessions(), needs_book_index, &SessionAssignment::path);
   Counter& book_cpu_time_ = get_counter("book_cpu_ns");  // Without the threads that this one starts.
   Counter& unindexed_slice_count_ = get_counter("slices_without_index");
   // The streams had these when the window opened: the matching, and the delivery, of all earlier slices.

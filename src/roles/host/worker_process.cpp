@@ -15,6 +15,7 @@
 #include "adapters/isolation/strategy_process.h"
 #include "adapters/session/batching_venue.h"
 #include "adapters/session/local_venue.h"
+#include "adapters/session/optional_local_venue.h"
 #include "adapters/session/remote_venue.h"
 #include "base/log.h"
 #include "base/planted_bug.h"
@@ -168,7 +169,7 @@ class Worker {
     } else {
       BatchingVenue batching_venue(venue);
       OrderLoop loop(launch_.config, batching_venue);
-      LocalVenue local_venue(launch_.config, slices_);
+      OptionalLocalVenue local_venue(launch_.config, slices_, [this] { get_page().has_stopped_matching = true; });
       loop.set_local_venue(local_venue);
       loop.set_prediction_reader(open_predictions());
       run_session(setup, store_, slices_, loop, get_page().monitor);

@@ -106,6 +106,21 @@ def test_rounds_and_restarts_change_no_byte(tmp_path):
     assert digest_exports(output_directory) == digest_exports(backtest, "sim")
 
 
+def test_session_with_few_steps_needs_no_book_index_on_live_unless_its_worker_restarts(tmp_path):
+    tape = generate_tape(tmp_path / "dense.itch", 1_200_000, 4, duration="4s")
+    text = NOISY_ENVIRONMENT + '[[strategy]]\ntype = "twap"\nparameters.timer_period = "1s"\n' \
+        "[cluster]\nslice_messages = 20000\nwindow_slices = 3\ncheckpoint_slices = 4\n"
+    expected = digest_exports(run_spec(tmp_path, tape, text, name="backtest", command="backtest"), "sim")
+    kill = '[[faults.event]]\naction = "kill_worker"\nnode = "host-0"\nprogress = 0.5\n'
+    for name, faults in (("quiet", ""), ("killed", kill)):
+        output_directory = run_spec(tmp_path, tape, text + faults, name=name)
+        assert set(read_verdicts(output_directory).values()) == {IDENTICAL}
+        assert digest_exports(output_directory) == expected
+        counters = read_summary(output_directory)["counters"]
+        assert counters["slices_without_index"] > 0
+        assert ("slices_indexed_privately" in counters) == bool(faults)
+
+
 def test_one_strategy_alone_gives_the_same_reports_and_another_seed_does_not(tmp_path, tape, reference_run):
     expected = export_stream(reference_run, "live", "reports", "pairs")
     alone = run_spec(tmp_path, tape, SPEC, "--strategy", "pairs")
