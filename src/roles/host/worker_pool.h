@@ -36,6 +36,12 @@ class WorkerPool {
   SliceIndex get_suspended_slice() const { return suspended_slice_; }
   // Returns the sessions that are neither sealed nor suspended.
   std::vector<SessionAssignment> list_sessions() const;
+  // Returns whether another host has taken the session over.
+  bool has_departed(SessionAssignment session) const {
+    return std::ranges::any_of(workers_, [&](const Worker& worker) {
+      return worker.get_launch().assignment == session && worker.has_ended && worker.get_mode() == SessionMode::kAbsent;
+    });
+  }
   // Returns the strategies with a session in the main window that needs more than slice_count slices at once.
   std::set<std::uint32_t> find_strategies_spanning(SliceIndex slice_count) const;
 

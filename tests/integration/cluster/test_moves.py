@@ -149,6 +149,24 @@ def test_session_that_no_follower_reproduces_keeps_running(network, tape, strate
     assert second["live"]["event_count"] > 0 and "halt" not in second["live"]
 
 
+def test_host_with_predictors_drops_the_books_of_departed_sessions(network, tape, strategy_file, expected_digests):
+    """p2 cannot move, and continues in a window with only its instrument."""
+    text = format_spec(strategy_file, "parameters.uses_pid = 1\n", "predictor = true\nhosts = 1\n")
+    run = PacedRun(network, tape, text)
+    run.add_machine(5)
+    run.numbers = [1, 5]
+    run.write_cluster_file()
+    wait_until(lambda: read_status(run.directory)["counters"].get("sessions_handed_over") == 2)
+    run.numbers = [1, 2, 3, 4, 5]
+    run.write_cluster_file()
+    wait_until(lambda: read_status(run.directory)["counters"].get("windows_narrowed") == 2)
+    run.finish(1)
+    first, second = read_summary(run.directory)["strategies"]
+    assert [strategy["live_vs_replay"]["verdict"] for strategy in (first, second)] == ["identical", "strategy"]
+    assert "halt" not in second["live"] and "halt" not in second["sim"]
+    assert digest_exports(run.directory)["feed"] == expected_digests["feed"]
+
+
 def test_replicas_of_a_group_are_in_different_zones(network, tape, strategy_file):
     zones = {1: "head", 2: "a", 3: "a", 4: "a", 5: "b", 6: "b", 7: "c"}
     text = format_machines(zones)
