@@ -82,7 +82,7 @@ void measure_run(MemorySliceSource& slices, const std::vector<TimedOrder>& order
   const std::clock_t start_time = std::clock();
   SessionVenue venue({.throttle_rate = 1'000'000'000}, 0, 0);
   const Duration mean_interval = (orders.back().arrival_time - orders.front().arrival_time) / std::ssize(orders);
-  venue.set_forecast_duration(kForecastExchangeCount * mean_interval);
+  venue.set_forecast_limits({kForecastExchangeCount * mean_interval});
   EncodedExchange encoded;
   ReportForecast forecast;
   std::size_t fill_count = 0;

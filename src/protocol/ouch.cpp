@@ -1,5 +1,6 @@
 #include "protocol/ouch.h"
 
+#include "base/text/digits.h"
 #include "protocol/ouch_fields.h"
 
 namespace lomond::ouch {
@@ -12,28 +13,6 @@ constexpr std::uint32_t kNoMinimumQuantity = 0;
 constexpr char kNotRetail = 'N';
 constexpr char kUnspecifiedBboWeight = ' ';
 
-// A step converts about twenty tokens. These take eight digits at once, the first in the lowest byte.
-constexpr std::uint64_t kZeroDigits = 0x3030'3030'3030'3030;
-
-bool are_digits(std::uint64_t text) {
-  return (((text + 0x4646'4646'4646'4646) | (text - kZeroDigits)) & 0x8080'8080'8080'8080) == 0;
-}
-
-std::uint64_t combine_digits(std::uint64_t digits) {
-  digits = (digits * 10 + (digits >> 8)) & 0x00FF'00FF'00FF'00FF;
-  digits = (digits * 100 + (digits >> 16)) & 0x0000'FFFF'0000'FFFF;
-  return (digits * 10'000 + (digits >> 32)) & 0xFFFF'FFFF;
-}
-
-// Requires value < 10^8.
-std::uint64_t split_digits(std::uint64_t value) {
-  value = value / 10'000 | value % 10'000 << 32;
-  const std::uint64_t hundreds = value * 10'486 >> 20 & 0x0000'007F'0000'007F;
-  value = hundreds | (value - hundreds * 100) << 16;
-  const std::uint64_t tens = value * 103 >> 10 & 0x000F'000F'000F'000F;
-  return tens | (value - tens * 10) << 8;
-}
-
 class DecimalTokenMap final : public TokenMap {
  public:
   Token decode_new_token(const WireToken& token) override { return decode_existing_token(token); }
@@ -45,18 +24,20 @@ class DecimalTokenMap final : public TokenMap {
     const std::uint64_t high_digits = (words[0] - kZeroDigits) << 16;
     if (!are_digits(words[0]) || !are_digits(words[1]))
       return wire::parse_number({token.data(), token.size()}, "OUCH token");
-    return combine_digits(high_digits) * 100'000'000 + combine_digits(words[1] - kZeroDigits);
+    return combine_digits(high_digits) * kDigitWordBase + combine_digits(words[1] - kZeroDigits);
   }
   WireToken encode_token(Token token) const override {
     LOMOND_CHECK(token <= kMaxDecimalToken, "token {} has more than 14 digits", token);
-    const std::uint64_t high_digits = (split_digits(token / 100'000'000) + kZeroDigits) >> 16;
-    const std::uint64_t low_digits = split_digits(token % 100'000'000) + kZeroDigits;
+    const std::uint64_t high_digits = (split_digits(token / kDigitWordBase) + kZeroDigits) >> 16;
+    const std::uint64_t low_digits = split_digits(token % kDigitWordBase) + kZeroDigits;
     WireToken text;
     std::memcpy(text.data(), &high_digits, 6);
     std::memcpy(text.data() + 6, &low_digits, 8);
     return text;
   }
 };
+
+constinit DecimalTokenMap decimal_token_map;
 
 TimeInForce encode_time_in_force(TimeInForce time_in_force) {
   return is_cross_only(time_in_force) ? kImmediateOrCancel : time_in_force;
@@ -179,10 +160,7 @@ Report parse_report_fields(ReportType type, const FieldReader& fields, const Tok
 
 }  // namespace
 
-TokenMap& get_decimal_token_map() {
-  static DecimalTokenMap token_map;
-  return token_map;
-}
+TokenMap& get_decimal_token_map() { return decimal_token_map; }
 
 void append_order(Bytes& output, const OrderMessage& order, const TokenMap& tokens) {
   const WireToken token = tokens.encode_token(order.token);

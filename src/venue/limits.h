@@ -32,4 +32,10 @@ struct SessionAccount {
   bool marks_short_sales = false;
 };
 
+// How much of its future an exchange computes. No report depends on it.
+struct ForecastLimits {
+  Duration duration = 0;  // Beyond the watermark. A venue forecasts at most a minute.
+  std::size_t report_count = SIZE_MAX;
+};
+
 }  // namespace lomond

@@ -212,7 +212,6 @@ class CommandMatcher : public TapeMatcher {
 };
 
 void forecast_reports(const BookHistory& history, const MatchRequest& request, MatchResult& result) {
-  constexpr std::size_t kMaxForecastSize = 6;
   auto& [reports, end_time] = result.forecast;
   reports.clear();
   end_time = result.next_report_time;
@@ -220,7 +219,7 @@ void forecast_reports(const BookHistory& history, const MatchRequest& request, M
   thread_local Overlay future_overlay;  // Keeps its buffers.
   future_overlay = result.overlay;
   TapeMatcher matcher(history, request, future_overlay, reports);
-  while (end_time <= request.forecast_time && reports.size() < kMaxForecastSize) {
+  while (end_time <= request.forecast_time && reports.size() < request.max_forecast_size) {
     matcher.advance_time(end_time);
     end_time = matcher.find_next_report_time();
   }

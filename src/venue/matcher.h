@@ -20,9 +20,13 @@ struct MatchCommand {
   }
 };
 
+inline constexpr std::uint8_t kMaxInstrumentForecastSize = 6;
+
 struct MatchRequest {
   SliceIndex slice_index = 0;
   Locate locate = 0;
+  // The forecast ends with the timestamp at which it reaches this many reports.
+  std::uint8_t max_forecast_size = kMaxInstrumentForecastSize;
   // At most end_time. At end_time itself only tape messages apply, unless the slice is the last.
   Timestamp target_time = 0;
   Timestamp forecast_time = -kNever;  // Of the last report that the result may forecast. Less than end_time.

@@ -89,11 +89,12 @@ void RequestDispatcher::add_reject(const MatchCommand& command, char reason) {
   rejects_.push_back({create_reject(command.order, reason), ReportPhase::kInbound, command.inbound_index});
 }
 
-void RequestDispatcher::add_due_requests(Timestamp target_time, Duration forecast_duration) {
+void RequestDispatcher::add_due_requests(Timestamp target_time, ForecastLimits forecast_limits) {
   target_time_ = target_time;
   // An instrument's forecast outlasts the commands for other instruments.
-  const Duration duration = forecast_duration * std::max<Duration>(std::ssize(instruments_), 1);
+  const Duration duration = forecast_limits.duration * std::max<Duration>(std::ssize(instruments_), 1);
   forecast_time_ = is_round_full_ ? target_time : std::min(target_time + duration, slice_.end_time - 1);
+  max_forecast_size_ = std::min<std::size_t>(forecast_limits.report_count, kMaxInstrumentForecastSize);
   const bool is_slice_end = target_time >= slice_.end_time;
   while (find_next_due_time() <= target_time) {
     const InstrumentIndex index = due_heap_.front().index;
@@ -230,6 +231,7 @@ void RequestDispatcher::complete_request(Instrument& instrument, MatchRequest& r
   request.locate = instrument.locate;
   request.target_time = target_time_;
   request.forecast_time = forecast_time_;
+  request.max_forecast_size = max_forecast_size_;
   request.end_time = slice_.end_time;
   request.market_open_key = slice_.market_open_key;
   request.market_close_key = slice_.market_close_key;

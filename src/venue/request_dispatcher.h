@@ -59,7 +59,7 @@ class RequestDispatcher {
   void add_amendment(const MatchCommand& command);
   // Answers an Enter without a request.
   void add_reject(const MatchCommand& command, char reason);
-  void add_due_requests(Timestamp target_time, Duration forecast_duration);
+  void add_due_requests(Timestamp target_time, ForecastLimits forecast_limits);
   std::span<MatchRequest> get_requests() {
     return std::span(requests_).first(requested_instruments_.size()).subspan(checked_count_);
   }
@@ -116,6 +116,7 @@ class RequestDispatcher {
   bool marks_short_sales_ = false;
   Timestamp target_time_ = 0;
   Timestamp forecast_time_ = 0;
+  std::uint8_t max_forecast_size_ = 0;
   bool is_round_full_ = false;
   std::size_t command_count_ = 0;
   std::size_t front_size_ = 0;     // For OrderStore::select_orders.

@@ -112,10 +112,14 @@ class SessionVenue::Implementation {
   void write_forecast(ReportForecast& forecast) {
     forecast.reports.clear();
     forecast.end_time = state_.next_report_time;
-    if (state_.phase != DayPhase::kOpen || forecast.end_time > state_.watermark + forecast_duration_) return;
-    forecast.end_time = std::min(state_.watermark + forecast_duration_ + 1, slice_->end_time);
+    if (state_.phase != DayPhase::kOpen || forecast.end_time > state_.watermark + forecast_limits_.duration) return;
+    forecast.end_time = std::min(state_.watermark + forecast_limits_.duration + 1, slice_->end_time);
     std::uint64_t last_match_number = state_.last_match_number;
     for (const MergedReport& entry : dispatcher_.merge_forecasts(forecast.end_time)) {
+      if (forecast.reports.size() >= forecast_limits_.report_count) {
+        forecast.end_time = entry.timestamp;
+        return;
+      }
       publish_report(*entry.report, forecast.reports, last_match_number);
     }
   }
@@ -154,7 +158,7 @@ class SessionVenue::Implementation {
     }
     const Timestamp target_time =
         dispatcher_.is_round_full() ? state_.last_arrival_time : std::min(state_.watermark, slice_->end_time);
-    dispatcher_.add_due_requests(target_time, forecast_duration_);
+    dispatcher_.add_due_requests(target_time, forecast_limits_);
   }
 
   // Nothing here may depend on whether an order is still live: that is known only per round, so it varies with
@@ -254,7 +258,7 @@ class SessionVenue::Implementation {
   std::optional<SliceInfo> slice_;
   boost::unordered_flat_map<std::uint64_t, Listing> listings_;  // The first of each symbol, by Symbol::get_bits().
   std::size_t listing_count_ = 0;
-  Duration forecast_duration_ = 0;
+  ForecastLimits forecast_limits_;
 
   // Of the current exchange.
   std::vector<TimedOrder> orders_;
@@ -281,8 +285,9 @@ void SessionVenue::begin_exchange(std::span<const TimedOrder> orders, Timestamp 
   implementation_->begin_exchange(orders, watermark);
 }
 
-void SessionVenue::set_forecast_duration(Duration duration) {
-  implementation_->forecast_duration_ = std::clamp<Duration>(duration, 0, kMaxForecastDuration);
+void SessionVenue::set_forecast_limits(ForecastLimits limits) {
+  limits.duration = std::clamp<Duration>(limits.duration, 0, kMaxForecastDuration);
+  implementation_->forecast_limits_ = limits;
 }
 
 void SessionVenue::write_forecast(ReportForecast& forecast) { implementation_->write_forecast(forecast); }

@@ -37,8 +37,8 @@ class SessionVenue {
   // Copies `orders`. Throws Error, and changes nothing, unless the previous watermark, the arrival times and
   // `watermark` are non-decreasing and no order arrives before start_time.
   void begin_exchange(std::span<const TimedOrder> orders, Timestamp watermark);
-  // Sets how far beyond its watermark each later exchange forecasts. It is 0 at first, and at most a minute.
-  void set_forecast_duration(Duration duration);
+  // Applies to each later exchange. At first, none forecasts.
+  void set_forecast_limits(ForecastLimits limits);
   // Requires that the previous step has been served. After kDone, it changes nothing.
   Step advance_exchange();
   // Serves the remaining steps in this process. `slices` has indexed images; releasing them is up to the caller.

@@ -74,7 +74,7 @@ def build_seeds():
             )
         ],
         "moldudp64": [struct.pack(">10sQH", b"SESSION001", 1, 2) + join_frames(*messages[:2])],
-        "watermark_protocol": [join_frames(b"+R 1 2", b"+B0100000000", b"+T 3", *orders, b"+P 4", report,
+        "watermark_protocol": [join_frames(b"+R 1 2", b"+B0100000000", b"+T 3", *orders, b"+P 4 0 1", report,
                                            b"+N 4 5 1 6")],
         "session_entries": [bytes([index] + [1] * 64) for index in range(11)],
         "journal": [bytes([index] + [1] * 64) for index in range(8)],

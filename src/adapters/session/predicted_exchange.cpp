@@ -9,13 +9,13 @@ namespace lomond {
 PredictedExchange::PredictedExchange(const ExchangeRequest& request)
     : orders_(request.orders.begin(), request.orders.end()),
       end_time_(request.prediction_end_time),
-      forecast_duration_(request.forecast_duration),
+      forecast_limits_(request.forecast_limits),
       confirmed_count_(orders_.size()) {
   orders_.insert(orders_.end(), request.predicted_orders.begin(), request.predicted_orders.end());
 }
 
 void PredictedExchange::begin_matching(SessionVenue& venue) const {
-  venue.set_forecast_duration(0);
+  venue.set_forecast_limits({});
   venue.begin_exchange(orders_, end_time_ - 1);
 }
 
@@ -48,7 +48,7 @@ std::span<const TimedOrder> PredictedExchange::confirm_request(const ExchangeReq
     throw Error("the request with watermark={} contradicts order {} of the prediction", request.watermark,
                 confirmed_count_);
   }
-  forecast_duration_ = request.forecast_duration;
+  forecast_limits_ = request.forecast_limits;
   return {order, request.orders.end()};
 }
 
@@ -72,7 +72,7 @@ void PredictedExchange::write_reply(ExchangeReply& reply) {
   released_count_ = copy_reports(0, reply.reports);
   reply.next_report_time = get_report_time(released_count_);
   reply.forecast.end_time =
-      get_report_time(copy_reports(std::max<Duration>(forecast_duration_, 0), reply.forecast.reports));
+      get_report_time(copy_reports(std::max<Duration>(forecast_limits_.duration, 0), reply.forecast.reports));
 }
 
 }  // namespace lomond

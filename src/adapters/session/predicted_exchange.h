@@ -29,7 +29,7 @@ class PredictedExchange {
  private:
   std::vector<TimedOrder> orders_;
   Timestamp end_time_;
-  Duration forecast_duration_;
+  ForecastLimits forecast_limits_;
   std::size_t confirmed_count_;
   std::size_t released_count_ = 0;
   std::optional<MatchedPrediction> result_;

@@ -59,13 +59,13 @@ void VenueClient::complete_steps() {
   }
 }
 
-Duration VenueClient::plan_forecast(Timestamp time) {
-  if (!session_->waits_for_commits()) return 0;
+ForecastLimits VenueClient::plan_forecast(Timestamp time) {
+  if (!session_->waits_for_commits()) return {};
   if (log_.get_first_unanswered_order() != nullptr) forecast_policy_.record_exchange_with_orders(time);
-  return forecast_policy_.get_duration(time);
+  return {forecast_policy_.get_duration(time), forecast_policy_.get_max_report_count()};
 }
 
-void VenueClient::begin_exchange(Timestamp watermark, Duration forecast_duration) {
+void VenueClient::begin_exchange(Timestamp watermark, ForecastLimits forecast_limits) {
   if (is_predicting()) {
     static Counter& step_count = get_counter("predicted_steps");
     speculation_.confirm_watermark(log_.make_request(watermark).watermark);
@@ -75,7 +75,7 @@ void VenueClient::begin_exchange(Timestamp watermark, Duration forecast_duration
   // A restarted worker could not tell a wrong prediction from one that this worker has followed.
   if (is_predicting() && !speculation_.is_reproducible() && log_.get_first_unanswered_order() != nullptr)
     request_commit();
-  set_request(watermark, forecast_duration);
+  set_request(watermark, forecast_limits);
   save_local_reports();
 }
 
@@ -92,7 +92,7 @@ bool VenueClient::begin_prediction() {
   session_->add_entry(mode);
   session_->add_entry(*prediction);
   speculation_.start_prediction(mode, std::move(*prediction), session_->get_orders());
-  set_request(0, 0, true);
+  set_request(0, {}, true);
   save_local_reports();
   return true;
 }
@@ -115,8 +115,8 @@ void VenueClient::withdraw_prediction() {
   step_.is_serial = true;
 }
 
-void VenueClient::set_request(Timestamp watermark, Duration forecast_duration, bool is_prediction_new) {
-  ExchangeRequest& request = step_.request.emplace(log_.make_request(watermark, forecast_duration));
+void VenueClient::set_request(Timestamp watermark, ForecastLimits forecast_limits, bool is_prediction_new) {
+  ExchangeRequest& request = step_.request.emplace(log_.make_request(watermark, forecast_limits));
   if (is_predicting() && (is_prediction_new || request.checkpoint != nullptr)) {
     request.predicted_orders = speculation_.get_prediction().get_remaining_orders();
     request.prediction_end_time = speculation_.get_prediction().get_end_time();
@@ -145,7 +145,7 @@ void VenueClient::save_local_reports() {
 
 void VenueClient::handle_lost_session(const ExchangeRequest& request) {
   log_.require_restore();
-  set_request(request.watermark, request.forecast_duration);
+  set_request(request.watermark, request.forecast_limits);
 }
 
 void VenueClient::handle_reply(const ExchangeReply& reply) {
@@ -183,11 +183,7 @@ void VenueClient::handle_reply(const ExchangeReply& reply) {
   log_.finish_exchange(reply);
   next_report_time_ = reply.next_report_time;
   save_reports({}, reply);
-  const auto& [forecast, forecast_end_time] = reply.forecast;
-  const std::size_t forecast_count = select_forecast(reply).size();
-  speculation_.accept_forecast(
-      forecast_count, forecast_count < forecast.size() ? forecast[forecast_count].timestamp : forecast_end_time);
-  // Only now, because the local reply and this one must be cut to the same size.
+  speculation_.accept_forecast(reply.forecast.reports.size(), reply.forecast.end_time);
   if (!had_orders) forecast_policy_.record_passive_reports(reports->size());
 
   if (reply.state.empty()) return;
@@ -212,17 +208,10 @@ void VenueClient::handle_commit() {
   retain_slices(log_.get_checkpoint().slice_index);
 }
 
-std::span<const Report> VenueClient::select_forecast(const ExchangeReply& reply) const {
-  const std::span<const Report> reports = reply.forecast.reports;
-  // A prediction has saved them all.
-  if (is_predicting()) return reports;
-  return reports.first(std::min(reports.size(), forecast_policy_.get_max_report_count()));
-}
-
 // Saves new_reports and those that `reply` expects after them, and returns true, unless they are saved already.
 bool VenueClient::save_reports(std::span<const Report> new_reports, const ExchangeReply& reply) {
   const std::span predicted_reports = reply.get_predicted_reports();
-  const std::span expected_reports = predicted_reports.empty() ? select_forecast(reply) : predicted_reports;
+  const std::span expected_reports = predicted_reports.empty() ? std::span(reply.forecast.reports) : predicted_reports;
   std::uint64_t report_count = log_.get_position().report_count;
   if (speculation_.count_saved_reports(report_count, new_reports, expected_reports) ==
       new_reports.size() + expected_reports.size())

@@ -48,10 +48,10 @@ class VenueClient : public SessionDriver {
   // Keeps the venue's slices from `index` on.
   virtual void retain_slices(SliceIndex index) = 0;
 
-  // Returns the forecast_duration for an exchange that the session needs at `time`.
-  Duration plan_forecast(Timestamp time);
+  // Returns the forecast_limits for an exchange that the session needs at `time`.
+  ForecastLimits plan_forecast(Timestamp time);
   // Makes the pending step send the unanswered orders. Its reply adds the new reports to the session.
-  void begin_exchange(Timestamp watermark, Duration forecast_duration = 0);
+  void begin_exchange(Timestamp watermark, ForecastLimits forecast_limits = {});
   // Makes the pending step save the next predicted orders and have them matched. Returns false if none are due.
   bool begin_prediction();
   void request_commit() { step_.needs_commit = true; }
@@ -72,9 +72,8 @@ class VenueClient : public SessionDriver {
   bool is_predictor_due() const;
   void start_predictor();
   void withdraw_prediction();
-  void set_request(Timestamp watermark, Duration forecast_duration, bool is_prediction_new = false);
+  void set_request(Timestamp watermark, ForecastLimits forecast_limits, bool is_prediction_new = false);
   void save_local_reports();
-  std::span<const Report> select_forecast(const ExchangeReply& reply) const;
   bool save_reports(std::span<const Report> new_reports, const ExchangeReply& reply);
   void add_saved_report();
   bool is_predicting() const { return speculation_.get_prediction().is_active(); }

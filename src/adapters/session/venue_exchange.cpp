@@ -38,7 +38,7 @@ void VenueExchange::begin_exchange(const ExchangeRequest& request) {
     predicted_exchange_.emplace(request).begin_matching(*venue_);
     return;
   }
-  venue_->set_forecast_duration(request.forecast_duration);
+  venue_->set_forecast_limits(request.forecast_limits);
   venue_->begin_exchange(orders, request.watermark);
 }
 

@@ -13,7 +13,7 @@ struct ExchangeRequest {
   std::span<const TimedOrder> orders;
   // No later order arrives before this time. On the wall clock, the venue raises it to the current time.
   Timestamp watermark = 0;
-  Duration forecast_duration = 0;
+  ForecastLimits forecast_limits;
   // If prediction_end_time is later than the watermark, the venue matches ahead to it. Later requests must then bring
   // exactly predicted_orders before that time, or carry a checkpoint.
   std::span<const TimedOrder> predicted_orders;

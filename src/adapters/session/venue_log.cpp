@@ -33,10 +33,10 @@ void VenueLog::set_checkpoint(VenueCheckpoint checkpoint) {
   last_reply_end_ = {position_.report_count};
 }
 
-ExchangeRequest VenueLog::make_request(Timestamp watermark, Duration forecast_duration) const {
+ExchangeRequest VenueLog::make_request(Timestamp watermark, ForecastLimits forecast_limits) const {
   watermark = std::max({watermark, position_.watermark, position_.last_arrival_time});
-  if (!is_restored_) return {&checkpoint_, orders_, watermark, forecast_duration};
-  return {nullptr, std::span(orders_).subspan(answered_count_), watermark, forecast_duration};
+  if (!is_restored_) return {&checkpoint_, orders_, watermark, forecast_limits};
+  return {nullptr, std::span(orders_).subspan(answered_count_), watermark, forecast_limits};
 }
 
 std::optional<std::span<const Report>> VenueLog::find_new_reports(const ExchangeReply& reply) const {

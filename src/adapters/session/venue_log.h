@@ -22,7 +22,7 @@ class VenueLog {
 
   // Returns the unanswered orders, or the checkpoint and all later orders if the venue does not have the session. The
   // result is valid until the log changes.
-  ExchangeRequest make_request(Timestamp watermark, Duration forecast_duration = 0) const;
+  ExchangeRequest make_request(Timestamp watermark, ForecastLimits forecast_limits = {}) const;
   // A reply repeats the reports that were taken from a forecast, and after a restore all since the checkpoint. Returns
   // the others, or nullopt if the repeated ones differ.
   std::optional<std::span<const Report>> find_new_reports(const ExchangeReply& reply) const;

@@ -1,8 +1,10 @@
 #include "adapters/session/watermark_protocol.h"
 
 #include <charconv>
+#include <utility>
 
 #include "base/codec.h"
+#include "base/text/digits.h"
 #include "protocol/ouch.h"
 #include "runtime/delivery/input.h"
 
@@ -15,7 +17,7 @@ using soupbintcp::PacketType;
 constexpr char kRestoreTag = 'R';     // slice_index, watermark
 constexpr char kStateTag = 'B';       // A part of a checkpoint's state, in hexadecimal.
 constexpr char kArrivalTag = 'T';     // arrival_time of the following orders
-constexpr char kWatermarkTag = 'P';   // watermark, forecast_duration; ends a request
+constexpr char kWatermarkTag = 'P';   // watermark, ForecastLimits; ends a request
 constexpr char kForecastTag = 'F';    // A forecast report's OUCH message, in hexadecimal.
 constexpr char kNextReportTag = 'N';  // watermark, next_report_time, slice_index, digest, forecast end; ends a reply
 constexpr char kRefusalTag = 'X';     // The reason why the request is invalid; replaces the reply.
@@ -26,33 +28,40 @@ constexpr char kMatchedPredictionTag = 'M';  // A part of an encoded MatchedPred
 
 constexpr std::size_t kHexadecimalPartSize = 16 << 10;
 
+// Writes a space and `number`, and returns their end.
+template <typename Number>
+char* write_number(char* text, Number number) {
+  *text++ = ' ';
+  const auto bits = static_cast<std::uint64_t>(number);
+  if (std::cmp_greater_equal(number, 0)) return write_decimal(text, bits);
+  *text++ = '-';
+  return write_decimal(text, -bits);
+}
+
 template <typename... Numbers>
 void append_numbers(Bytes& output, char tag, Numbers... numbers) {
-  std::array<char, 1 + 24 * sizeof...(numbers)> text{tag};
+  std::array<char, 1 + (2 + kMaxDecimalSize) * sizeof...(numbers)> text;
+  text[0] = tag;
   char* end = text.data() + 1;
-  ((*end = ' ', end = std::to_chars(end + 1, end + 24, numbers).ptr), ...);
+  ((end = write_number(end, numbers)), ...);
   append_packet(output, PacketType::kDebug, to_bytes({text.data(), end}));
 }
 
-template <typename... Numbers>
-void parse_numbers(ByteSpan payload, Numbers&... numbers) {
-  std::string_view text = to_text(payload).substr(1);
-  const auto parse_number = [&](auto& number) {
-    const auto [end, status] = std::from_chars(text.data() + (text.empty() ? 0 : 1), text.data() + text.size(), number);
-    if (status != std::errc()) throw Error("debug packet '{}' lacks a number", static_cast<char>(payload[0]));
-    text.remove_prefix(end - text.data());
-  };
-  (parse_number(numbers), ...);
+// The inverse of write_number. Returns false if `text` does not start with a number in the range of Number.
+template <typename Number>
+bool take_number(std::string_view& text, Number& number) {
+  if (!text.starts_with(' ')) return false;
+  const bool is_negative = text.starts_with(" -");
+  text.remove_prefix(is_negative ? 2 : 1);
+  const std::optional<std::uint64_t> magnitude = take_decimal(text);
+  return magnitude && !__builtin_mul_overflow(*magnitude, is_negative ? -1 : 1, &number);
 }
 
-constexpr std::string_view kHexadecimalDigits = "0123456789abcdef";
-constexpr std::uint8_t kInvalidDigitValue = 0xFF;
-constexpr auto kDigitValues = [] {
-  std::array<std::uint8_t, 256> values{};
-  values.fill(kInvalidDigitValue);
-  for (std::uint8_t value = 0; const char digit : kHexadecimalDigits) values[digit] = value++;
-  return values;
-}();
+void parse_numbers(ByteSpan payload, auto&... numbers) {
+  std::string_view text = to_text(payload).substr(1);
+  if (!(take_number(text, numbers) && ...))
+    throw Error("debug packet '{}' lacks a number", static_cast<char>(payload[0]));
+}
 
 // append_payload appends the payload in place.
 void append_packet_with(Bytes& output, PacketType type, const auto& append_payload) {
@@ -68,14 +77,7 @@ void append_hexadecimal(Bytes& output, char tag, const auto& append_binary) {
     output.push_back(tag);
     const std::size_t offset = output.size();
     append_binary();
-    const std::size_t size = output.size() - offset;
-    output.resize(offset + 2 * size);
-    std::uint8_t* text = &output[offset];
-    for (std::size_t index = size; index-- > 0;) {
-      const std::uint8_t byte = text[index];
-      text[2 * index] = kHexadecimalDigits[byte >> 4];
-      text[2 * index + 1] = kHexadecimalDigits[byte & 15];
-    }
+    convert_to_hexadecimal(output, offset);
   });
 }
 
@@ -87,23 +89,16 @@ void append_parts(Bytes& output, char tag, ByteSpan bytes) {
 }
 
 // Returns the used part of `buffer`.
-ByteSpan parse_hexadecimal(ByteSpan payload, std::span<std::uint8_t> buffer) {
+ByteSpan parse_payload(ByteSpan payload, std::span<std::uint8_t> buffer) {
   const std::size_t size = std::min(payload.size() / 2, buffer.size());
-  unsigned merged_values = 0;
-  for (std::size_t index = 0; index < size; ++index) {
-    const unsigned high = kDigitValues[payload[2 * index + 1]];
-    const unsigned low = kDigitValues[payload[2 * index + 2]];
-    buffer[index] = static_cast<std::uint8_t>(high << 4 | low);
-    merged_values |= high | low;
-  }
-  if (size == 0 || payload.size() != 1 + 2 * size || merged_values == kInvalidDigitValue)
+  if (size == 0 || !parse_hexadecimal(payload.subspan(1), buffer.first(size)))
     throw Error("debug packet '{}' is not hexadecimal, or too long", static_cast<char>(payload[0]));
   return buffer.first(size);
 }
 
 void parse_part(ByteSpan payload, Bytes& bytes) {
   bytes.resize(bytes.size() + payload.size() / 2);
-  parse_hexadecimal(payload, std::span(bytes).last(payload.size() / 2));
+  parse_payload(payload, std::span(bytes).last(payload.size() / 2));
 }
 
 using MessageBuffer = std::array<std::uint8_t, 80>;  // Holds any OUCH message.
@@ -171,7 +166,8 @@ void append_request(Bytes& output, const ExchangeRequest& request) {
     append_hexadecimal(output, kPredictedOrderTag, [&] { ouch::append_order(output, order.message); });
   }
   if (request.has_prediction()) append_numbers(output, kPredictionTag, request.prediction_end_time);
-  append_numbers(output, kWatermarkTag, request.watermark, request.forecast_duration);
+  append_numbers(output, kWatermarkTag, request.watermark, request.forecast_limits.duration,
+                 request.forecast_limits.report_count);
 }
 
 void append_reports(Bytes& output, std::span<const Report> reports) {
@@ -203,11 +199,11 @@ bool RequestParser::parse_packet(const soupbintcp::Packet& packet) {
   } else if (has_tag(packet, kStateTag) && checkpoint) {
     parse_part(packet.payload, checkpoint->state);
   } else if (has_tag(packet, kWatermarkTag)) {
-    parse_numbers(packet.payload, watermark, forecast_duration);
+    parse_numbers(packet.payload, watermark, forecast_limits.duration, forecast_limits.report_count);
     return true;
   } else if (has_tag(packet, kPredictedOrderTag)) {
     MessageBuffer buffer;
-    predicted_orders.push_back({arrival_time, ouch::parse_order(parse_hexadecimal(packet.payload, buffer))});
+    predicted_orders.push_back({arrival_time, ouch::parse_order(parse_payload(packet.payload, buffer))});
   } else if (has_tag(packet, kPredictionTag)) {
     parse_numbers(packet.payload, prediction_end_time);
   }
@@ -228,7 +224,7 @@ bool ReplyParser::parse_packet(const soupbintcp::Packet& packet) {
     parse_part(packet.payload, reply.state);
   } else if (has_tag(packet, kForecastTag)) {
     MessageBuffer buffer;
-    reply.forecast.reports.push_back(ouch::parse_report(parse_hexadecimal(packet.payload, buffer)));
+    reply.forecast.reports.push_back(ouch::parse_report(parse_payload(packet.payload, buffer)));
   } else if (has_tag(packet, kRefusalTag)) {
     refusal = to_text(packet.payload).substr(1);
     return true;

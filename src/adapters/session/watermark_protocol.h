@@ -30,19 +30,15 @@ struct RequestParser {
   std::optional<VenueCheckpoint> checkpoint;
   std::vector<TimedOrder> orders;
   Timestamp watermark = 0;
-  Duration forecast_duration = 0;
+  ForecastLimits forecast_limits;
   Timestamp arrival_time = 0;
   std::vector<TimedOrder> predicted_orders;
   Timestamp prediction_end_time = 0;
 
   bool parse_packet(const soupbintcp::Packet& packet);
   ExchangeRequest get_request() const {
-    return {checkpoint ? &*checkpoint : nullptr,
-            orders,
-            watermark,
-            forecast_duration,
-            predicted_orders,
-            prediction_end_time};
+    return {
+        checkpoint ? &*checkpoint : nullptr, orders, watermark, forecast_limits, predicted_orders, prediction_end_time};
   }
   void clear_request();
 };

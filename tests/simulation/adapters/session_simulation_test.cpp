@@ -398,7 +398,9 @@ TEST(SessionSimulation, VenueReleasesAPredictedReportOnlyForTheEqualOrder) {
   LocalVenue venue(config, slices);
   const VenueCheckpoint start;
   const std::array<TimedOrder, 2> orders{{{kOpeningTime, {.token = 1}}, {kOpeningTime, {.token = 2}}}};
-  const auto predict_orders = [&] { return venue.exchange_orders({&start, {}, 0, 0, orders, kOpeningTime + kSecond}); };
+  const auto predict_orders = [&] {
+    return venue.exchange_orders({&start, {}, 0, {}, orders, kOpeningTime + kSecond});
+  };
   const auto send_order = [&](std::size_t index) {
     return venue.exchange_orders({nullptr, {&orders[index], 1}, kOpeningTime, kSecond});
   };
@@ -425,7 +427,7 @@ TEST(SessionSimulation, PredictedStepsShareOneExchangeWhoseReplyMustRepeatTheirR
     BatchingVenue venue(gateway);
     const VenueCheckpoint start;
     const std::array<TimedOrder, 2> orders{{{kOpeningTime, {.token = 1}}, {kOpeningTime, {.token = 2}}}};
-    venue.exchange_orders({&start, {}, 0, 0, orders, kOpeningTime + kSecond});
+    venue.exchange_orders({&start, {}, 0, {}, orders, kOpeningTime + kSecond});
     for (const TimedOrder& order : orders) {
       const ExchangeReply& reply = *venue.exchange_orders({nullptr, {&order, 1}, kOpeningTime});
       ASSERT_EQ(reply.reports.size(), 1U);

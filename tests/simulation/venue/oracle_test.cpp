@@ -168,7 +168,8 @@ class OracleTest : public testing::Test {
       const Timestamp due_time = venue.get_next_report_time();
       watermark =
           std::clamp(draw_element(random, {watermark, due_time - 1, due_time, kNever}), watermark, next_arrival_time);
-      venue.set_forecast_duration(orders.size() % 8 * kSecond);
+      venue.set_forecast_limits(
+          {static_cast<Duration>(orders.size() % 8) * kSecond, std::size_t{1} << orders.size() % 7});
       if (random.draw_boolean(0.5)) {
         venue.run_exchange(batch, watermark, slices);
       } else {

@@ -504,7 +504,7 @@ TEST_F(SessionVenueTest, ServesForecastReportsWithoutARequest) {
   add_trade(20, 1, 500);
   MemorySliceSource slices = create_slices(1000);
   SessionVenue venue(limits_, 0, 0);
-  venue.set_forecast_duration(100);
+  venue.set_forecast_limits({100});
   venue.run_exchange(orders_, 10, slices);
   venue.begin_exchange({}, 20);
   ASSERT_EQ(venue.advance_exchange(), SessionVenue::Step::kDone);
@@ -516,6 +516,22 @@ TEST_F(SessionVenueTest, ServesForecastReportsWithoutARequest) {
   EXPECT_EQ(actual, Lines({"20 filled #1 1@500 A", "1000 canceled #1 1 E", "1000 system E"}));
 }
 
+TEST_F(SessionVenueTest, EndsAForecastAtTheFirstReportBeyondItsLimit) {
+  enter_order(10, 1, 'B', 2, 500, 1);
+  enter_order(10, 2, 'B', 2, 500, 2);
+  for (const Timestamp time : {20, 30, 40, 50}) add_trade(time, 1, 500, 1 + time / 10 % 2);
+  for (const std::size_t report_count : {0, 1, 2, 3}) {
+    MemorySliceSource slices = create_slices(1000);
+    SessionVenue venue(limits_, 0, 0);
+    venue.set_forecast_limits({100, report_count});
+    venue.run_exchange(orders_, 10, slices);
+    ReportForecast forecast;
+    venue.write_forecast(forecast);
+    EXPECT_EQ(forecast.reports.size(), report_count);
+    EXPECT_EQ(forecast.end_time, 20 + 10 * static_cast<Timestamp>(report_count));
+  }
+}
+
 TEST_F(SessionVenueTest, KeepsTheEndOfAHoldThatOnlyAForecastHasSeen) {
   add_system_event(3, 'S');
   enter_order(10, 1, 'B', 1, 500);
@@ -523,7 +539,7 @@ TEST_F(SessionVenueTest, KeepsTheEndOfAHoldThatOnlyAForecastHasSeen) {
   add_trade(40, 1, 500);
   MemorySliceSource slices = create_slices(4);
   SessionVenue venue(limits_, 0, 0);
-  venue.set_forecast_duration(100);
+  venue.set_forecast_limits({100});
   venue.run_exchange(orders_, 10, slices);
   for (const Timestamp watermark : {30, 40}) venue.run_exchange({}, watermark, slices);
   Lines actual;
