@@ -193,9 +193,22 @@ class TapeMatcher : public OverlayBook {
     overlay_.is_after_close = true;
   }
 
+  // A request often advances to a fill that it has found, which saves the search through the events before it.
+  BookVersion find_version(TapeKey last_key) const {
+    const std::span<const MarketEvent> events = history_.get_events();
+    const BookVersion version = overlay_.applied_event_count;
+    std::uint32_t index = history_.get_last_version();
+    for (const OverlaySide& side : overlay_.sides) {
+      if (!side.orders.empty() && side.search_index >= version) index = std::min(index, side.search_index);
+    }
+    if (index == events.size() || events[index].key > last_key) return history_.find_version(last_key, version);
+    if (++index == events.size() || events[index].key > last_key) return index;
+    return history_.find_version(last_key, index);
+  }
+
   // As apply_tape, up to last_key.
   bool apply_messages(TapeKey last_key) {
-    const BookVersion version = history_.find_version(last_key, overlay_.applied_event_count);
+    const BookVersion version = find_version(last_key);
     for (std::uint32_t index = find_awaited_event(); index < version; index = find_awaited_event()) {
       if (!apply_events(index)) return false;
       const MarketEvent& event = history_.get_events()[index];

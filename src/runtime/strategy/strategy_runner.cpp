@@ -211,13 +211,34 @@ void StrategyRunner::deliver_input(const Input& input, std::uint64_t event_index
   monitor_.end_call();
 }
 
+// Its own function keeps the loop's state in registers.
+template <bool kHasStamps>
+[[gnu::noinline]] void StrategyRunner::dispatch_feed_run(FeedRun& run, CallId next_call) {
+  std::atomic<CallId>& current_call = monitor_.current_call;
+  run.consume_events([&](const MarketEvent& feed_event, Timestamp time) __attribute__((always_inline)) {
+    current_call.store(next_call++, std::memory_order_relaxed);
+    kHasStamps ? context_.begin_input(time, get_key_time(feed_event.key)) : context_.begin_unstamped_input(time);
+    if (const InstrumentId id = context_.apply_quantity_change(feed_event); id != kNoInstrument) [[likely]] {
+      MarketEvent event = feed_event;
+      copy_quote(feed_event, event);
+      event.instrument_id = id;
+      strategy_->on_book_update(context_, event);
+    } else {
+      dispatch_market_event(feed_event);
+    }
+    if (context_.get_outputs().empty()) [[likely]]
+      return true;
+    context_.check_output_rate();
+    return false;
+  });
+}
+
 void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
   const auto get_next_input = [&] {
     return Input{.delivery_time = run.get_next_time(), .event = run.events[run.count]};
   };
   if (first_index == fatal_event_index_) throw_earlier_failure(get_next_input());
   run.events = run.events.first(std::min(run.events.size(), fatal_event_index_ - first_index));
-  std::atomic<CallId>& current_call = monitor_.current_call;
   monitor_.set_current_call(first_index);
   try {
     if (file_use_check != nullptr) [[unlikely]] {
@@ -228,22 +249,7 @@ void StrategyRunner::consume_feed_run(FeedRun& run, std::uint64_t first_index) {
         file_use_check();
       }
     }
-    CallId next_call = first_index;
-    run.consume_events([&](const MarketEvent& feed_event, Timestamp time) __attribute__((always_inline)) {
-      current_call.store(next_call++, std::memory_order_relaxed);
-      context_.begin_input(time, get_key_time(feed_event.key));
-      if (const InstrumentId id = context_.apply_quantity_change(feed_event); id != kNoInstrument) [[likely]] {
-        MarketEvent event = feed_event;
-        copy_quote(feed_event, event);
-        event.instrument_id = id;
-        strategy_->on_book_update(context_, event);
-      } else {
-        dispatch_market_event(feed_event);
-      }
-      if (context_.get_outputs().empty()) return true;
-      context_.check_output_rate();
-      return false;
-    });
+    context_.has_stamps() ? dispatch_feed_run<true>(run, first_index) : dispatch_feed_run<false>(run, first_index);
   } catch (...) {
     throw_callback_failure(get_next_input());
   }

@@ -67,6 +67,8 @@ class StrategyRunner {
 
  private:
   void consume_feed_run(FeedRun& run, std::uint64_t first_index);
+  template <bool kHasStamps>
+  void dispatch_feed_run(FeedRun& run, CallId next_call);
   void dispatch_market_event(const MarketEvent& feed_event);
   void call_strategy(CallKind kind, const std::function<void()>& call);
   // Converts the current exception.

@@ -36,12 +36,17 @@ class TradingContext final : public StrategyContext {
   // Each input starts with begin_input and one of the apply functions. origin_time is its timestamp, or the time
   // at which its timer was due.
   void begin_input(Timestamp delivery_time, Timestamp origin_time) {
-    ++state_.input_count;
-    state_.time = delivery_time;
+    begin_unstamped_input(delivery_time);
     origin_time_ = origin_time;
     if (is_input_overdue()) [[unlikely]]
       ++overdue_input_count_;
   }
+  // A faster begin_input, unless has_stamps.
+  void begin_unstamped_input(Timestamp delivery_time) {
+    ++state_.input_count;
+    state_.time = delivery_time;
+  }
+  bool has_stamps() const { return has_stamps_; }
   // Replaces the event's stock locate with the strategy's instrument id.
   const Instrument& apply_market_event(MarketEvent& event);
   // A faster apply_market_event for the commonest events: an add, a cancel or a replace of some shares that leaves the
