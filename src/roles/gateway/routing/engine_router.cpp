@@ -7,22 +7,21 @@ namespace lomond {
 namespace {
 
 // This many requests and commands take as long as several ordinary steps, so other sessions may overtake more.
-constexpr std::size_t kMaxTurnSize = 64;
+constexpr std::size_t kMinBulkRoundSize = 64;
+// The requests and commands of a turn. The bursts of all sessions together delay a step by two turns at most.
+constexpr std::size_t kMaxTurnSize = 24;
 constexpr std::uint64_t kFirstDefectiveRoundIndex = 20;
 
 bool is_bulk_round(std::span<const MatchRequest> requests) {
   std::size_t size = requests.size();
   for (const MatchRequest& request : requests) size += request.commands.size();
-  return size >= kMaxTurnSize;
+  return size >= kMinBulkRoundSize;
 }
 
 }  // namespace
 
 RoutedSession::RoutedSession(EngineRouter& router, ReplyHandler on_reply)
-    : router_(router),
-      on_reply_(std::move(on_reply)),
-      id_(++router.last_session_id_),
-      turn_timer_(router.loop_, [this] { advance_exchange(); }) {
+    : router_(router), on_reply_(std::move(on_reply)), id_(++router.last_session_id_) {
   router_.sessions_[id_] = this;
 }
 
@@ -54,6 +53,7 @@ void RoutedSession::advance_exchange() {
     requests_ = venue.get_requests();
     results_ = venue.get_results();
     is_bulk_ = is_bulk_round(requests_);
+    if (is_bulk_) turn_size_ = kMaxTurnSize;
     slice_request_count_ += requests_.size();
     router_.request_count_ += requests_.size();
     if (!router_.tick_timer_.is_scheduled()) router_.tick_timer_.schedule_once(RoutingPolicy::kTickInterval);
@@ -77,8 +77,8 @@ void RoutedSession::enter_slice(SliceIndex index) {
 
 bool RoutedSession::start_requests() {
   for (; started_count_ < requests_.size(); ++started_count_) {
-    if (turn_size_ >= kMaxTurnSize) {
-      turn_timer_.schedule_after_poll();
+    if (turn_size_ >= (is_bulk_ ? kMaxTurnSize : kMinBulkRoundSize)) {
+      router_.queue_turn(*this);
       return false;
     }
     const MatchRequest& request = requests_[started_count_];
@@ -110,12 +110,12 @@ bool RoutedSession::match_request(ByteSpan image, std::size_t index) {
 }
 
 void RoutedSession::finish_request() {
-  if (--pending_count_ == 0 && !turn_timer_.is_scheduled()) advance_exchange();
+  if (--pending_count_ == 0 && !is_awaiting_turn_) advance_exchange();
 }
 
 void RoutedSession::fail_exchange(std::string_view error) {
   router_.policy_.cancel_requests(id_);
-  turn_timer_.cancel();
+  is_awaiting_turn_ = false;
   requests_ = {};
   pending_count_ = 0;
   on_reply_(nullptr, error);
@@ -136,6 +136,7 @@ EngineRouter::EngineRouter(EventLoop& loop, const ClusterDirectory& directory, s
       copy_(copy),
       policy_(directory.get_shape().engines, *this),
       tick_timer_(loop, [this] { advance_tick(); }),
+      turn_timer_(loop, [this] { run_next_turn(); }),
       engines_(directory.get_shape().engines) {
   advance_tick();
 }
@@ -189,6 +190,20 @@ void EngineRouter::handle_frame(EngineIndex engine, ByteSpan frame) {
   if (header.type == MatchFrameType::kError) return session.fail_exchange(decoder.read<std::string>());
   decoder.read_into(session.results_[origin->request_index]);
   session.finish_request();
+}
+
+void EngineRouter::queue_turn(RoutedSession& session) {
+  session.is_awaiting_turn_ = true;
+  turn_waiter_ids_.push_back(session.id_);
+  if (!turn_timer_.is_scheduled()) turn_timer_.schedule_after_poll();
+}
+
+void EngineRouter::run_next_turn() {
+  const auto entry = sessions_.find(turn_waiter_ids_.front());
+  turn_waiter_ids_.pop_front();
+  if (entry != sessions_.end() && std::exchange(entry->second->is_awaiting_turn_, false))
+    entry->second->advance_exchange();
+  if (!turn_waiter_ids_.empty()) turn_timer_.schedule_after_poll();
 }
 
 void EngineRouter::report_demands() {

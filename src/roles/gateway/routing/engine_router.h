@@ -2,6 +2,8 @@
 // its image, and otherwise goes to the engine of its partition.
 #pragma once
 
+#include <deque>
+
 #include "adapters/session/venue_exchange.h"
 #include "base/counters.h"
 #include "io/network/wait_monitor.h"
@@ -55,7 +57,7 @@ class RoutedSession {
   bool copies_all_instruments_ = false;
   std::size_t copied_listing_count_ = 0;  // In the current window.
   const std::uint64_t id_;
-  Timer turn_timer_;
+  bool is_awaiting_turn_ = false;
 };
 
 class EngineRouter final : private RoutingOutput {
@@ -82,6 +84,9 @@ class EngineRouter final : private RoutingOutput {
   // Connects on first use, so that a gateway has connections only to the engines that it needs.
   ChannelClient& get_channel(EngineIndex index);
   void handle_frame(EngineIndex engine, ByteSpan frame);
+  // Lets the session continue after those that already wait, and after the loop has polled again.
+  void queue_turn(RoutedSession& session);
+  void run_next_turn();
   void report_demands();
   void advance_tick();
 
@@ -92,6 +97,8 @@ class EngineRouter final : private RoutingOutput {
   Catalog catalog_;
   RoutingPolicy policy_;
   Timer tick_timer_;
+  Timer turn_timer_;
+  std::deque<std::uint64_t> turn_waiter_ids_;
   std::vector<std::unique_ptr<EngineLink>> engines_;
   boost::unordered_flat_map<std::uint64_t, RoutedSession*> sessions_;
   std::vector<std::uint64_t> manifest_waiter_ids_;
