@@ -34,7 +34,8 @@ A planned departure showed as one restart for each engine, replica and `replay` 
 
 ## Not built
 
-- A resumption does not use the copies of a stopped run, and files that strategies wrote stay on the leaving machine.
+- Only a run in virtual time resumes from the copies. Another output directory could have continued any other on the originals, and its commits would be lost.
+- Files that strategies wrote stay on the leaving machine.
 - A machine that only restarts, as for an upgrade, hands over too. The second copy stays until the run is deleted.
 - The copies share the 25 s and the network with the handover of running runs. Their speed was not measured at a full night's size.
 - New roles, addresses or zones of a known machine need a resume.

@@ -49,6 +49,7 @@ class DirectoryStorage final : public RunStorage {
   void prepare_replica(const NodeSpec& spec, const NodeAssignment& node) override {
     const Path directory = directory_ / "journal" / spec.name;
     if (node.number == node.move_number) rename_abandoned_replica(directory);
+    remove_replica_origin(directory);
     if (node.has_served) record_served_replica(directory_, spec.name);
     if (node.scope == ReplicaScope::kSeparateMachines && !has_replica_served(directory_, spec.name))
       create_empty_replica(directory);

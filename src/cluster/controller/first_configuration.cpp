@@ -41,6 +41,13 @@ void abandon_disk(ConfigurationDraft& draft, NodeIndex replica) {
   move_replica(draft, replica, *target);
 }
 
+// As after any move, it starts once its peers' machines have stored the placement. But it keeps the directory.
+void start_from_copy(ConfigurationDraft& draft, NodeIndex replica) {
+  if (std::ranges::count(draft.unrecovered_replicas, replica) == 0) draft.unrecovered_replicas.push_back(replica);
+  draft.add_incident(fmt::format("{} starts on {} from the copy that its former machine has handed over",
+                                 draft.get_spec(replica).name, draft.get_machine_name(replica)));
+}
+
 // The launcher may not have seen an earlier launch's rebuild, and nobody knows any more which sessions it affected.
 void inherit_rebuild(ConfigurationDraft& draft, const LaunchRequest& request) {
   if (!request.missing_voters.empty() && draft.setup.can_recompute()) {
@@ -169,6 +176,7 @@ Configuration plan_first_configuration(const LaunchSetup& setup, const LaunchReq
   for (NodeIndex replica = 0; request.stored && draft.is_replica(replica); ++replica)
     draft.nodes[replica].machine = request.stored->machines[replica];
   for (NodeIndex replica = 0; draft.is_replica(replica); ++replica) {
+    if (request.adopted_replicas.contains(replica)) start_from_copy(draft, replica);
     if (!request.stored) place_new_replica(draft, replica, request.unwritable_machines);
     if (request.abandoned_replicas.contains(replica)) abandon_disk(draft, replica);
   }

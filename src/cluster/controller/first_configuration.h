@@ -17,6 +17,7 @@ struct LaunchRequest {
   std::set<MachineIndex> unwritable_machines;  // They have joined, but could not store the launch's number.
   std::set<NodeIndex> damaged_replicas;        // Peers of abandoned ones that may lack commits.
   AssignmentNumber last_rebuild_version = 0;   // Of earlier launches.
+  std::set<NodeIndex> adopted_replicas;        // `stored` has the machines of their copies.
   std::vector<MachineIndex> missing_voters;    // See PlacementQuery::list_missing_voters.
 };
 

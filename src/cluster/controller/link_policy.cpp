@@ -49,7 +49,7 @@ bool exclude_one_machine(ConfigurationDraft& draft, const LinkDurations& links) 
   std::erase_if(unreachable_peers,
                 [&](const auto& entry) { return draft.machines[entry.first].exclusion >= Exclusion::kCutOff; });
   if (unreachable_peers.empty()) return false;
-  const std::vector<double> loads = sum_loads(draft.list_specs(), draft.list_node_machines(), draft.machines.size());
+  const std::vector<double> loads = draft.list_machine_loads();
   const auto& [machine, peers] = *std::ranges::max_element(
       unreachable_peers, {}, [&](const auto& entry) { return std::pair(entry.second.size(), -loads[entry.first]); });
   draft.exclude_machine(machine, Exclusion::kCutOff,

@@ -20,7 +20,7 @@ std::vector<MachineIndex> list_voter_candidates(const ConfigurationDraft& draft)
 
 // The controller's heartbeats should delay no step, so machines without a replica and with little load come first.
 void add_voters(ConfigurationDraft& draft, std::vector<MachineIndex> candidates, std::size_t voter_count) {
-  const std::vector<double> loads = sum_loads(draft.list_specs(), draft.list_node_machines(), draft.machines.size());
+  const std::vector<double> loads = draft.list_machine_loads();
   std::vector<bool> has_replica(draft.machines.size());
   for (const MachineIndex machine : draft.get_placement(draft.setup).machines) has_replica[machine] = true;
   const FailureDomains domains(draft.setup.machines);
@@ -70,7 +70,7 @@ void choose_replacements(ConfigurationDraft& draft) {
     return entry.exclusion == Exclusion::kLeaving && !entry.may_exit && entry.replacement == kNoMachine;
   };
   if (std::ranges::none_of(draft.machines, needs_replacement)) return;
-  const std::vector<double> loads = sum_loads(draft.list_specs(), draft.list_node_machines(), draft.machines.size());
+  const std::vector<double> loads = draft.list_machine_loads();
   const auto get_load = [&](MachineIndex machine) {
     return (draft.view.machines[machine].health.other_load + loads[machine]) / draft.setup.machines[machine].core_count;
   };

@@ -57,7 +57,7 @@ bool has_ended(const ConfigurationDraft& draft, NodeIndex index) {
 // `loads` is by machine, and empty until its first use.
 MachineIndex reserve_machine(const ConfigurationDraft& draft, const std::vector<MachineIndex>& targets, double load,
                              std::vector<double>& loads) {
-  if (loads.empty()) loads = sum_loads(draft.list_specs(), draft.list_node_machines(), draft.machines.size());
+  if (loads.empty()) loads = draft.list_machine_loads();
   const MachineIndex target = std::ranges::min(targets, {}, [&](MachineIndex machine) {
     return (draft.view.machines[machine].health.other_load + loads[machine] + load) /
            draft.setup.machines[machine].core_count;

@@ -60,6 +60,25 @@ std::vector<MachineIndex> PlacementQuery::list_missing_voters(const std::set<Mac
   return missing_voters;
 }
 
+std::set<NodeIndex> PlacementQuery::adopt_copies(const std::vector<std::string>& machine_names) {
+  if (!own.placement || &find_latest_launch() != &own || machine_names.size() != own.placement->machines.size())
+    return {};
+  std::set<NodeIndex> replicas;
+  for (MachineIndex machine = 0; machine < answers.size(); ++machine) {
+    if (!answers[machine]) continue;
+    for (const auto& [replica, origin] : answers[machine]->replicas) {
+      if (replica >= machine_names.size() ||
+          origin != ReplicaOrigin{machine_names[replica], get_launch_number(own.version)})
+        continue;
+      MachineIndex& location = own.placement->machines[replica];
+      if (location != kNoMachine && answers[location]) continue;
+      location = machine;
+      replicas.insert(replica);
+    }
+  }
+  return replicas;
+}
+
 std::vector<NodeIndex> PlacementQuery::list_missing_replicas(const std::set<NodeIndex>& abandoned_replicas) const {
   const std::optional<StoredPlacement>& placement = find_latest_launch().placement;
   if (!placement || is_bug_planted("launch_without_replicas")) return {};

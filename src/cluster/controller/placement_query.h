@@ -17,7 +17,7 @@ struct ReplicaOrigin {
 
 struct StoredReplica {
   NodeIndex index = 0;
-  std::optional<ReplicaOrigin> origin;  // Set if it is such a copy, which only readers use.
+  std::optional<ReplicaOrigin> origin;  // Set if it is such a copy.
 };
 
 // What an output directory or a machine has stored of the run's launches.
@@ -53,6 +53,9 @@ struct PlacementQuery {
   // majority. Such a majority may have rebuilt a group since, whose former disks then have replaced records.
   // Voters that the operator has abandoned, or removed from the cluster file, count as present.
   std::vector<MachineIndex> list_missing_voters(const std::set<MachineIndex>& abandoned_machines = {}) const;
+  // If `own` is the latest launch, makes it name the machines to which absent ones have handed
+  // over their replicas, and returns those replicas. `machine_names` is by replica, as `own` was stored.
+  std::set<NodeIndex> adopt_copies(const std::vector<std::string>& machine_names);
   // Returns the replicas of the latest placement whose machines have not answered, except abandoned ones. If there are
   // none, and no group has two abandoned ones, then no replica has started under a later placement.
   std::vector<NodeIndex> list_missing_replicas(const std::set<NodeIndex>& abandoned_replicas) const;

@@ -70,10 +70,14 @@ bool is_group_healthy(const ConfigurationDraft& draft, NodeIndex replica) {
   return is_healthy(replica) && std::ranges::all_of(get_peers(replica), is_healthy);
 }
 
-DomainOverlap count_peer_overlap(const ConfigurationDraft& draft, NodeIndex replica, MachineIndex machine) {
+std::array<MachineIndex, 2> list_peer_machines(const ConfigurationDraft& draft, NodeIndex replica) {
   const auto [first_peer, second_peer] = get_peers(replica);
+  return {draft.nodes[first_peer].machine, draft.nodes[second_peer].machine};
+}
+
+DomainOverlap count_peer_overlap(const ConfigurationDraft& draft, NodeIndex replica, MachineIndex machine) {
   return FailureDomains(draft.setup.machines, Role::kJournal)
-      .count_overlap(machine, std::array{draft.nodes[first_peer].machine, draft.nodes[second_peer].machine});
+      .count_overlap(machine, list_peer_machines(draft, replica));
 }
 
 // Of the journal machines that could take a replica. Returns 0 if all their disks are low.
@@ -130,8 +134,7 @@ void move_replica_to_sessions(ConfigurationDraft& draft) {
       continue;
     for (const NodeIndex replica : surplus_replicas) {
       const NodeAssignment& node = draft.nodes[replica];
-      const auto [first_peer, second_peer] = get_peers(replica);
-      const std::array peer_machines{draft.nodes[first_peer].machine, draft.nodes[second_peer].machine};
+      const std::array peer_machines = list_peer_machines(draft, replica);
       if (std::ranges::count(node.failed_machines, target) == 0 &&
           domains.count_overlap(target, peer_machines) <= domains.count_overlap(node.machine, peer_machines))
         return move_replica(draft, replica, target);
@@ -218,8 +221,8 @@ std::optional<MachineIndex> find_replica_target(const ConfigurationDraft& draft,
   }
   const auto find_machine = [&](const std::vector<bool>& exclusions) -> std::optional<MachineIndex> {
     if (std::ranges::count(exclusions, false) == 0) return std::nullopt;
-    return find_replica_machine(draft.list_specs(), draft.setup.machines, exclusions, draft.list_node_machines(),
-                                replica, node.scope != ReplicaScope::kJournalMachines);
+    return find_replica_machine(draft.setup.machines, exclusions, draft.list_machine_loads(),
+                                list_peer_machines(draft, replica), node.scope != ReplicaScope::kJournalMachines);
   };
   std::vector<bool> is_excluded_or_low = is_excluded;
   for (MachineIndex machine = 0; machine < is_excluded.size(); ++machine) {

@@ -193,6 +193,9 @@ class ClusterDeployment final : public Deployment {
 
   // The layout has waited for the machines already. Only a machine with a replica is worth a second wait.
   bool is_query_complete() {
+    // A copy has all that its original had at an orderly stop. Another output directory could have resumed the run on
+    // the originals since, which only a recomputation may ignore.
+    if (plan_.setup.can_recompute()) adopted_replicas_.merge(query_.adopt_copies(replica_machine_names_));
     const std::optional<StoredPlacement>& placement = query_.find_latest_launch().placement;
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
       if (query_.answers[machine] || has_refused(machine)) continue;
@@ -223,6 +226,7 @@ class ClusterDeployment final : public Deployment {
                 .abandoned_replicas = list_abandoned_replicas(),
                 .is_tape_journalled = get_configuration().is_tape_journalled && !has_missed_rebuild,
                 .last_rebuild_version = latest.last_rebuild_version,
+                .adopted_replicas = adopted_replicas_,
                 .missing_voters = query_.list_missing_voters(list_abandoned_machines())};
     // A join request ends the launch that may be running, so these checks precede it.
     require_voters();
@@ -401,6 +405,8 @@ class ClusterDeployment final : public Deployment {
 
   void repeat_query() {
     query_ = make_query();
+    replica_machine_names_ = read_replica_machine_names(arguments_.archive.get_directory());
+    adopted_replicas_.clear();
     for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
       machines_[machine].refusal.clear();
       machines_[machine].controller = 0;
@@ -434,6 +440,8 @@ class ClusterDeployment final : public Deployment {
                          plan_.sum_planned_loads()};
   std::deque<MachineState> machines_;
   PlacementQuery query_ = make_query();
+  std::vector<std::string> replica_machine_names_ = read_replica_machine_names(arguments_.archive.get_directory());
+  std::set<NodeIndex> adopted_replicas_;  // The query has replaced their machines by those of their copies.
   bool has_announced_wait_ = false;
   Step step_ = Step::kQuery;
   Timestamp step_time_ = get_monotonic_time();

@@ -66,16 +66,13 @@ void place_nodes(const std::vector<NodeSpec>& topology, const std::vector<Machin
   }
 }
 
-std::optional<MachineIndex> find_replica_machine(const std::vector<NodeSpec>& topology,
-                                                 const std::vector<MachineSpec>& machines,
-                                                 const std::vector<bool>& is_excluded,
-                                                 const std::vector<MachineIndex>& placement, NodeIndex replica,
-                                                 bool accepts_any_machine) {
-  const std::vector<double> loads = sum_loads(topology, placement, machines.size());
+std::optional<MachineIndex> find_replica_machine(const std::vector<MachineSpec>& machines,
+                                                 const std::vector<bool>& is_excluded, const std::vector<double>& loads,
+                                                 std::array<MachineIndex, 2> peer_machines, bool accepts_any_machine) {
   const FailureDomains domains(machines, Role::kJournal);
   std::vector<std::tuple<bool, bool, DomainOverlap, bool, double, MachineIndex>> ranks;
   for (MachineIndex machine = 0; machine < machines.size(); ++machine) {
-    const DomainOverlap overlap = domains.count_overlap(machine, get_peer_machines(placement, replica));
+    const DomainOverlap overlap = domains.count_overlap(machine, peer_machines);
     const bool is_shared = overlap.machine_count > 0;
     const bool lacks_role = !machines[machine].has_role(Role::kJournal);
     if (is_excluded[machine] || overlap.machine_count == 2 || (!accepts_any_machine && (is_shared || lacks_role)))

@@ -25,11 +25,9 @@ void place_nodes(const std::vector<NodeSpec>& topology, const std::vector<Machin
 // Returns the machine to which a replica should move: one with the role `journal` and no replica of its group, if
 // possible outside its peers' failure domains. If there is none and accepts_any_machine is set, returns one without
 // that role, or else one that has only one peer.
-std::optional<MachineIndex> find_replica_machine(const std::vector<NodeSpec>& topology,
-                                                 const std::vector<MachineSpec>& machines,
-                                                 const std::vector<bool>& is_excluded,
-                                                 const std::vector<MachineIndex>& placement, NodeIndex replica,
-                                                 bool accepts_any_machine);
+std::optional<MachineIndex> find_replica_machine(const std::vector<MachineSpec>& machines,
+                                                 const std::vector<bool>& is_excluded, const std::vector<double>& loads,
+                                                 std::array<MachineIndex, 2> peer_machines, bool accepts_any_machine);
 
 // Where the replicas' disks are, for a resumed run and for readers.
 struct StoredPlacement {

@@ -1,11 +1,12 @@
-"""Machines that get SIGTERM hand over the replicas of finished runs."""
+"""Machines that get SIGTERM hand over the replicas of finished and stopped runs."""
 
 import signal
 import time
 
 import pytest
-from harness import digest_exports, finish_program, generate_tape, run_program, wait_until
-from machine_network import start_on_machines
+from harness import (digest_exports, finish_program, generate_tape, get_plugin_path, read_summary, run_program,
+                     start_program, wait_until)
+from machine_network import start_held_run, start_on_machines
 
 SPEC = '[cluster]\nfailure_timeout = "2s"\njournal_groups = 1\n[[strategy]]\ntype = "market_maker"\n'
 
@@ -62,6 +63,27 @@ def test_run_stays_readable_after_its_machines_are_replaced_twice(network, finis
     run_program("collect", finished_run, "--delete-replicas", expected_status=None)
     assert digest_exports(finished_run) == expected_digests
     assert list_replicas(network, [8, 9, 10]) == [[], [], []]
+
+
+def test_stopped_run_resumes_from_the_copies(network):
+    network.start_machines(4, format_machines([2, 3, 4]))
+    tape = generate_tape(network.directory / "day.itch", 5_000, 2)
+    spec_text = f'{SPEC}[[strategy]]\nlibrary = "{get_plugin_path("failing_strategy")}"\n'.replace(
+        "[cluster]", '[cluster]\nslice_messages = 250\ncallback_timeout = "10min"')
+    with start_held_run(network, tape, spec_text) as (launcher, output_directory):
+        launcher.send_signal(signal.SIGINT)
+        finish_program(launcher, expected_status=3)
+        add_machines(network, [5, 6, 7])
+        retire_machines(network, [2, 3, 4])
+        write_cluster_file(network, [5, 6, 7])
+        launcher = start_program(*launcher.args[1:])
+        wait_until(lambda: launcher.poll() is not None or any(network.directory.glob("data5/run-*/joined.bin")))
+    assert finish_program(launcher).stderr.count("from the copy") == 3
+    summary = read_summary(output_directory)
+    assert [strategy["recomputed_from_event"] for strategy in summary["strategies"]] == [None, None]
+    assert summary["counters"]["sessions_recovered"] > 0
+    assert not list(network.directory.glob("data[5-7]/run-*/journal/*/origin.bin"))
+    run_program("verify", output_directory)
 
 
 def test_machine_that_answers_after_the_others_have_refused_takes_the_replica(network, finished_run):

@@ -122,4 +122,8 @@ void write_replica_origin(const Path& replica_directory, const ReplicaOrigin& or
   replace_file_durably(replica_directory / kOriginFile, to_text(encode_value(kOriginFormatVersion, origin)));
 }
 
+void remove_replica_origin(const Path& replica_directory) {
+  if (std::filesystem::remove(replica_directory / kOriginFile)) flush_directory(replica_directory);
+}
+
 }  // namespace lomond

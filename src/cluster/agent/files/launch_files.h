@@ -25,5 +25,7 @@ std::vector<StoredReplica> list_stored_replicas(const Path& run_directory);
 // Returns nullopt unless the directory is a copy that another machine has handed over.
 std::optional<ReplicaOrigin> read_replica_origin(const Path& replica_directory);
 void write_replica_origin(const Path& replica_directory, const ReplicaOrigin& origin);
+// Call it before a replica starts on the directory, which then is no copy any more.
+void remove_replica_origin(const Path& replica_directory);
 
 }  // namespace lomond

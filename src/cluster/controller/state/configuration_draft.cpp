@@ -31,16 +31,20 @@ std::vector<bool> ConfigurationDraft::list_unavailable_machines(Exclusion max_ex
   return is_unavailable;
 }
 
-std::vector<NodeSpec> ConfigurationDraft::list_specs() const {
-  std::vector<NodeSpec> specs = setup.topology;
-  specs.insert(specs.end(), added_nodes.begin(), added_nodes.end());
-  return specs;
-}
-
-std::vector<MachineIndex> ConfigurationDraft::list_node_machines() const {
-  std::vector<MachineIndex> placement(nodes.size());
-  std::ranges::transform(nodes, placement.begin(), &NodeAssignment::machine);
-  return placement;
+std::vector<double> ConfigurationDraft::list_machine_loads() const {
+  std::vector<double> loads(machines.size());
+  double total_load = 0;
+  for (NodeIndex index = 0; index < nodes.size(); ++index) {
+    const NodeSpec& spec = get_spec(index);
+    if (nodes[index].machine == kNoMachine || (spec.role == Role::kHost && is_done(index))) continue;
+    loads[nodes[index].machine] += spec.load;
+    total_load += spec.load;
+  }
+  for (const NodeIndex replica : unrecovered_replicas) {
+    if (nodes[replica].machine != kNoMachine)
+      loads[nodes[replica].machine] += total_load / static_cast<double>(machines.size());
+  }
+  return loads;
 }
 
 bool ConfigurationDraft::can_leave_as_planned(NodeIndex index) const {

@@ -30,9 +30,9 @@ class ConfigurationDraft : public Configuration {
   bool is_stored_by_voters(AssignmentNumber min_version) const;
   // Returns kNoMachine unless the node's machine is leaving and has one.
   MachineIndex find_replacement(NodeIndex index) const;
-  // These two are arguments for placement/placement.h.
-  std::vector<NodeSpec> list_specs() const;
-  std::vector<MachineIndex> list_node_machines() const;
+  // The planned load of each machine's nodes, except finished hosts. A replica that is copying its group saturates a
+  // core, and counts as the mean load of a machine.
+  std::vector<double> list_machine_loads() const;
 
   // Gives the node a new assignment, also if it stays on its machine.
   void assign_node(NodeIndex index, MachineIndex machine);

@@ -130,6 +130,15 @@ TEST_F(ReplicaPolicyTest, RestoresTheCopiesOfSilentMachinesAtOnce) {
   EXPECT_EQ(list_rebuilt_groups(), Indices{});
 }
 
+TEST_F(ReplicaPolicyTest, SpreadsTheCopiesOverMachinesWhoseHostsHaveFinished) {
+  done_nodes_ = {kLiveHost + 8, kReplayHost + 5};
+  for (MachineSpec& machine : setup_.machines) machine.zone.clear();
+  dead_machines_ = {0, 3};
+  run_for(setup_.timeouts.get_silence_timeout() + kSecond);
+  EXPECT_EQ(configuration_.nodes[0].machine, 8);
+  EXPECT_NE(configuration_.nodes[3].machine, 8);
+}
+
 TEST_F(ReplicaPolicyTest, ReturnsASurplusReplicaToAMachineThatRunsSessionsAgain) {
   dead_machines_ = {4};
   run_for(5 * kSecond);

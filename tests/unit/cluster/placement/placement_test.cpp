@@ -42,9 +42,10 @@ TEST_F(PlacementTest, MovesAReplicaToAZoneWithoutAPeer) {
   placement = {0, 1, 2};
   topology.resize(placement.size());
   const std::vector<bool> is_excluded{true, false, false, false, false};
-  EXPECT_EQ(find_replica_machine(topology, machines, is_excluded, placement, 0, false), 4U);  // The spare.
+  const std::vector<double> loads = sum_loads(topology, placement, machines.size());
+  EXPECT_EQ(find_replica_machine(machines, is_excluded, loads, {placement[1], placement[2]}, false), 4U);  // The spare.
   machines[3].zone = "west";
-  EXPECT_EQ(find_replica_machine(topology, machines, is_excluded, placement, 0, false), 3U);
+  EXPECT_EQ(find_replica_machine(machines, is_excluded, loads, {placement[1], placement[2]}, false), 3U);
 }
 
 TEST_F(PlacementTest, RefusesTwoReplicasOnOneMachine) {
