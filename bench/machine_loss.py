@@ -9,21 +9,23 @@ import json
 import os
 import random
 import secrets
+import signal
 import subprocess
 import sys
 import tempfile
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from fault_report import print_fault_report, wait_for_progress
-from namespace_night import BENCH_DIRECTORY, SUBNET, create_namespace, start_process
+from fault_report import print_fault_report, read_status, wait_for_progress
+from namespace_night import BENCH_DIRECTORY, SUBNET, create_namespace, run_in_private_network, start_process
 from night_inputs import PROGRAM
 
 LAUNCHER = 1
 ZONE_COUNT = 4
 MTU = 60_000
 MAX_MACHINE_COUNT = 253
+PAUSE_SECONDS = 5
 
 
 class NamespaceCluster:
@@ -59,11 +61,47 @@ class NamespaceCluster:
             self.stack.callback(self.agents[number].kill)
             start_process(self.stack, *prefix, BENCH_DIRECTORY / "machines.py", "serve", address)
 
-    def power_off_machines(self, numbers: list[int]) -> None:
+    def cut_off_machines(self, numbers: list[int]) -> None:
         subprocess.run(["ip", "-batch", "-"], check=True, text=True,
                        input="".join(f"link set port{number} nomaster\n" for number in numbers))
+
+    def kill_machines(self, numbers: list[int]) -> None:
         for number in numbers:
             self.agents.pop(number).kill()
+
+    def power_off_machines(self, numbers: list[int]) -> None:
+        self.cut_off_machines(numbers)
+        self.kill_machines(numbers)
+
+    def pause_machines(self, numbers: list[int]) -> None:
+        pids = [pid for number in numbers for pid in list_process_tree(self.agents[number].pid)]
+        for signal_number, seconds in ((signal.SIGSTOP, PAUSE_SECONDS), (signal.SIGCONT, 0)):
+            for pid in pids:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal_number)
+            time.sleep(seconds)
+
+
+FAULTS = {"power-off": NamespaceCluster.power_off_machines, "cut": NamespaceCluster.cut_off_machines,
+          "kill": NamespaceCluster.kill_machines, "pause": NamespaceCluster.pause_machines}
+
+
+def list_process_tree(pid: int) -> list[int]:
+    pids = [pid]
+    for path in Path(f"/proc/{pid}/task").glob("*/children"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            pids += [descendant for child in path.read_text().split() for descendant in list_process_tree(int(child))]
+    return pids
+
+
+def choose_victims(arguments: argparse.Namespace, workers: list[int], run_directory: Path) -> list[int]:
+    if arguments.lose_zone:
+        return [number for number in workers if number % ZONE_COUNT == 0]
+    if not arguments.lose_node:
+        return random.Random(arguments.fault_seed).sample(workers, arguments.lose)
+    status = read_status(arguments.program, run_directory)
+    machines = {"controller": status["controller"], **{node["name"]: node["machine"] for node in status["nodes"]}}
+    return [int(machines[arguments.lose_node].rsplit(".", 1)[1])]
 
 
 def replace_workers(cluster: NamespaceCluster, run_directory: Path, night: "subprocess.Popen[bytes]") -> None:
@@ -95,9 +133,7 @@ def run_with_fault(arguments: argparse.Namespace, night_options: list[str], stac
          "--program", arguments.program, "--directory", directory / "night", *night_options]))
     stack.callback(night.terminate)
     run_directory = wait_for_progress(arguments.program, directory / "night", arguments.at)
-    if arguments.lose_zone:
-        cluster.power_off_machines([number for number in workers if number % ZONE_COUNT == 0])
-    cluster.power_off_machines(random.Random(arguments.fault_seed).sample(workers, arguments.lose))
+    FAULTS[arguments.fault](cluster, choose_victims(arguments, workers, run_directory))
     if arguments.replace:
         replace_workers(cluster, run_directory, night)
     status = night.wait()
@@ -111,17 +147,13 @@ def main() -> int:
     parser.add_argument("--program", type=Path, default=PROGRAM)
     parser.add_argument("--at", type=float, default=0.2, help="the share of the tape at which the fault begins")
     parser.add_argument("--fault-seed", type=int, default=int(time.time()))
+    parser.add_argument("--fault", choices=FAULTS, default="power-off", help="what happens to the lost machines")
     faults = parser.add_mutually_exclusive_group()
-    faults.add_argument("--lose", type=int, default=0, help="this many random workers lose power at once")
+    faults.add_argument("--lose", type=int, default=0, help="this many random workers are lost at once")
+    faults.add_argument("--lose-node", help="the machine of this node, such as journal-0, or of the `controller`")
     faults.add_argument("--lose-zone", action="store_true")
     faults.add_argument("--replace", action="store_true", help="one by one, a new worker joins and an old one leaves")
-    parser.add_argument("--unshared", action="store_true", help=argparse.SUPPRESS)
-    arguments, night_options = parser.parse_known_args()
-    if not arguments.unshared:
-        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--unshared"])
-    with ExitStack() as stack:
-        status = run_with_fault(arguments, night_options, stack)
-    return status
+    return run_in_private_network(parser, run_with_fault)
 
 
 if __name__ == "__main__":

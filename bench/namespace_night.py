@@ -9,6 +9,7 @@ import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -76,6 +77,18 @@ def run_in_namespaces(arguments: argparse.Namespace, night_options: list[str], s
                            "--program", arguments.program, *night_options]).returncode
 
 
+def run_in_private_network(parser: argparse.ArgumentParser,
+                           run: Callable[[argparse.Namespace, list[str], ExitStack], int]) -> int:
+    """Starts this script again in a new network namespace. There, `run` gets the options that `parser` lacks."""
+    parser.add_argument("--unshared", action="store_true", help=argparse.SUPPRESS)
+    arguments, night_options = parser.parse_known_args()
+    if not arguments.unshared:
+        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--unshared"])
+    with ExitStack() as stack:
+        status = run(arguments, night_options, stack)
+    return status
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--workers", type=int, default=7)
@@ -85,13 +98,7 @@ def main() -> int:
                         help="send the feed by multicast, from this many further machines that run only engines")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--program", type=Path, default=PROGRAM)
-    parser.add_argument("--unshared", action="store_true", help=argparse.SUPPRESS)
-    arguments, night_options = parser.parse_known_args()
-    if not arguments.unshared:
-        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--unshared"])
-    with ExitStack() as stack:
-        status = run_in_namespaces(arguments, night_options, stack)
-    return status
+    return run_in_private_network(parser, run_in_namespaces)
 
 
 if __name__ == "__main__":
