@@ -61,12 +61,13 @@ class OrderDirectory {
 
   [[gnu::noinline]] void move_recent_orders(const BookOrder* orders) {
     const std::size_t bucket_count = std::max(tables_[kOld].get_bucket_count() / kSizeRatio, kMinRecentBucketCount);
-    tables_[kOld].insert_orders(std::exchange(tables_[kRecent], ReferenceTable(bucket_count)), orders);
+    tables_[kOld].insert_orders(tables_[kRecent], orders);
+    tables_[kRecent].reset_buckets(bucket_count);
     recent_vacancy_count_ = tables_[kRecent].get_capacity();
     max_old_reference_ = max_reference_;
   }
 
-  std::array<ReferenceTable, 2> tables_{ReferenceTable(), ReferenceTable()};
+  std::array<ReferenceTable, 2> tables_{ReferenceTable(2), ReferenceTable(2)};
   std::uint64_t max_old_reference_ = 0;
   std::uint64_t max_reference_ = 0;
   std::size_t recent_vacancy_count_ = 0;

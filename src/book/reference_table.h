@@ -24,9 +24,13 @@ class ReferenceTable {
     std::size_t bucket_index = 0;
   };
 
-  // Requires a power of two above 1.
-  explicit ReferenceTable(std::size_t bucket_count = 2)
-      : buckets_(bucket_count), shift_(std::countl_zero(bucket_count) + 1) {}
+  explicit ReferenceTable(std::size_t bucket_count) { reset_buckets(bucket_count); }
+
+  // Removes all orders. Requires a power of two above 1.
+  void reset_buckets(std::size_t bucket_count) {
+    buckets_.assign(bucket_count, {});
+    shift_ = std::countl_zero(bucket_count) + 1;
+  }
 
   std::size_t get_bucket_count() const { return buckets_.size(); }
   std::size_t get_capacity() const { return buckets_.size() * kMaxMeanBucketSize; }
@@ -77,6 +81,7 @@ class ReferenceTable {
   // As insert_order for each order of `other`. Separate loops without unpredictable branches overlap the cache misses.
   [[gnu::noinline]] void insert_orders(const ReferenceTable& other, const BookOrder* orders) {
     std::vector<std::pair<OrderSlot, std::uint64_t>> entries;
+    entries.reserve(other.get_capacity());
     for (const Bucket& bucket : other.buckets_) {
       for (std::uint64_t lanes = bucket.control & kLaneMask; lanes != 0; lanes &= lanes - 1)
         entries.emplace_back(bucket.slots[get_first_lane(lanes)], 0);
@@ -127,7 +132,7 @@ class ReferenceTable {
   std::uint64_t get_tag(std::uint64_t hash) const { return (hash >> (shift_ - 7) & 0x7F) | 0x80; }
 
   std::vector<Bucket> buckets_;
-  int shift_;
+  int shift_ = 0;
 };
 
 }  // namespace lomond

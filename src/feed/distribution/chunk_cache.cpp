@@ -110,15 +110,18 @@ void ChunkCache::answer_requests(SliceIndex index, CachedSlice& slice) {
     const ChunkSelection selection = request.selection.restrict_to(slice.nonempty_partitions);
     if (selection.find_uncovered_partitions(slice.held).any()) return false;
     const PartitionSet partitions = selection.get_partitions();
+    const bool keeps_messages = request.kind != ChunkRequestKind::kHashes;
+    const PartitionSet larger_partitions = slice.held.find_uncovered_partitions(selection);
     ChunkReply reply{index};
     std::vector<Bytes> records;
     for (const auto& [partition, record] : slice.records) {
       if (!partitions[partition]) continue;
-      records.push_back(filter_record(record, partition, selection, request.kind != ChunkRequestKind::kHashes));
-      reply.records.push_back({partition, records.back()});
+      const bool needs_filter = larger_partitions[partition] || !keeps_messages;
+      if (needs_filter) records.push_back(filter_record(record, partition, selection, keeps_messages));
+      reply.records.push_back({partition, needs_filter ? records.back() : record});
     }
     if (request.kind == ChunkRequestKind::kForwarding) {
-      for (const Bytes& record : records) forwarded_bytes_ += record.size();
+      for (const ChunkRecord& record : reply.records) forwarded_bytes_ += record.bytes.size();
       reply.selection = selection;
       reply.checksum = reply.compute_checksum();
     }

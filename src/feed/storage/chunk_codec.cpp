@@ -252,10 +252,16 @@ Bytes filter_record(ByteSpan record, PartitionId partition, const ChunkSelection
   SectionedRecord selected = parse_sectioned_record(record);
   select_sections(selected, selection);
   selected.merge_order = {};
+  constexpr std::size_t kMaxSectionHeaderSize = 32;
+  std::size_t size = kMaxSectionHeaderSize + 4 * selected.locates.size();
   for (std::optional<StoredSection>& section : selected.sections) {
     if (section && !keeps_messages) section->messages = {};
+    size += section ? section->messages.size() + kMaxSectionHeaderSize : 0;
   }
-  return encode_value(selected);
+  Bytes filtered;
+  filtered.reserve(size);
+  Encoder(filtered).write(selected);
+  return filtered;
 }
 
 }  // namespace lomond

@@ -14,6 +14,9 @@ constexpr Duration kActivitySampleInterval = 25 * kMillisecond;
 
 // How long a `replay` host waits for the `sim` host to build a slice.
 constexpr Duration kSliceImportTimeout = 2 * kSecond;
+// How long a `sim` host that is ahead waits for the `replay` host, whose workers read their streams once a second.
+constexpr Duration kSliceExportTimeout = 3 * kSecond;
+constexpr Duration kImporterPollInterval = 20 * kMillisecond;
 // Short against the restart of the `sim` host.
 constexpr Duration kExporterRetryInterval = 20 * kMillisecond;
 

@@ -69,6 +69,13 @@ void SliceExporter::add_slice(const RingSlice& memory, const BuiltSlice& slice) 
   });
 }
 
+void SliceExporter::wait_for_importer(const std::function<bool()>& can_wait, Duration timeout) {
+  has_timed_out_ = has_timed_out_ && is_full_;
+  for (const Timestamp deadline = get_monotonic_time() + timeout; is_full_ && !has_timed_out_ && can_wait();
+       has_timed_out_ = get_monotonic_time() >= deadline)
+    sleep_for(kImporterPollInterval);
+}
+
 void SliceExporter::update_slices() {
   const auto is_first_slice_needed = [this] {
     return slices_.front().memory.index >= request_.index &&
@@ -77,6 +84,10 @@ void SliceExporter::update_slices() {
   for (; !slices_.empty() && !is_first_slice_needed(); slices_.pop_front()) size_ -= slices_.front().memory.size;
 
   Channel* channel = channels_.find_channel(importer_id_);
+  // One slice may be on its way to this loop, and the mean size may grow.
+  constexpr SliceIndex kSpareSliceCount = 3;
+  is_full_ = channel != nullptr && slices_.size() > kSpareSliceCount &&
+             size_ / slices_.size() * (end_index_ - request_.index + kSpareSliceCount) > max_size_;
   if (channel == nullptr || !request_.needs_reply || (request_.can_wait && request_.index >= end_index_)) return;
   request_.needs_reply = false;
   std::optional<SliceLocation> location;

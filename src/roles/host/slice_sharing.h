@@ -2,6 +2,7 @@
 // building the same books again. Neither host depends on the other. See journal/decisions/shared-books.md.
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "adapters/ring/ring_writer.h"
@@ -28,6 +29,9 @@ class SliceExporter {
 
   // Any thread may call it, with ascending slices.
   void add_slice(const RingSlice& memory, const BuiltSlice& slice);
+  // Blocks while a further slice might leave the importer behind and can_wait holds, but at most for `timeout`. Call it
+  // on another thread than the loop's.
+  void wait_for_importer(const std::function<bool()>& can_wait, Duration timeout);
 
  private:
   struct ExportedSlice {
@@ -45,6 +49,8 @@ class SliceExporter {
   std::size_t size_ = 0;
   SliceIndex end_index_ = 0;
   SliceImportRequest request_;
+  std::atomic<bool> is_full_ = false;
+  bool has_timed_out_ = false;  // wait_for_importer then waits no more until the importer has caught up or left.
   ChannelServer::ChannelId importer_id_ = 0;
   std::map<ChannelServer::ChannelId, RingSlice> pinned_slices_;  // An importer may be copying them.
   ChannelServer channels_;

@@ -117,6 +117,10 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
     std::optional<Books> books;
     for (SliceIndex index = has_ticks_ ? 0 : first_slice;; ++index) {
       if (const SliceIndex next_slice = window_.wait_for_space(index); next_slice != index) return next_slice;
+      if (exporter_) {
+        const auto is_ahead = [index] { return get_pacing_table().is_ahead(static_cast<double>(index)); };
+        exporter_->wait_for_importer(is_ahead, kSliceExportTimeout);
+      }
       const SliceAllocator allocate_image = [&](PartitionId, std::size_t size) {
         return assembler_.allocate_memory(shard_index, size);
       };
