@@ -13,10 +13,13 @@ constexpr double kCoreCountHysteresis = 0.2;
 constexpr double kMinCoreImbalance = 0.08;
 // Covers the kernel's own threads, and tasks that end between two measurements.
 constexpr double kMaxForeignShare = 0.15;
+// The relay and the two replicas of a round then still have one each.
+constexpr std::size_t kMinCoreCountWithDiskCore = 4;
+constexpr double kMaxDiskCoreLoad = 0.6;
 
 }  // namespace
 
-CorePolicy::CorePolicy(CoreList cores) : core_count_(cores.size()) {
+CorePolicy::CorePolicy(CoreList cores) : core_count_(cores.size()), disk_core_(cores.empty() ? -1 : cores.front()) {
   std::ranges::reverse(cores);
   cores_[Stage::kBulk] = std::move(cores);
 }
@@ -69,7 +72,12 @@ void CorePolicy::resize_stage(Stage stage, std::size_t core_count) {
   };
   CoreList& bulk_cores = cores_[Stage::kBulk];
   while (cores_[stage].size() > core_count) move_core(cores_[stage], bulk_cores);
-  while (cores_[stage].size() < core_count && bulk_cores.size() > 1) move_core(bulk_cores, cores_[stage]);
+  while (cores_[stage].size() < core_count && bulk_cores.size() > 1) {
+    const auto disk_core = std::ranges::find(bulk_cores, disk_core_);
+    if (disk_core != bulk_cores.end())
+      std::iter_swap(disk_core, stage == Stage::kCommit ? bulk_cores.end() - 1 : bulk_cores.begin());
+    move_core(bulk_cores, cores_[stage]);
+  }
 }
 
 void balance_threads(std::span<ThreadLoad> threads, const CoreList& cores) {
@@ -92,6 +100,27 @@ void balance_threads(std::span<ThreadLoad> threads, const CoreList& cores) {
     lightest.second += thread->load;
     thread->core = lightest.first;
   }
+}
+
+bool place_threads(std::span<ThreadLoad> threads, const CoreList& cores) {
+  std::vector<ThreadLoad> other_threads;
+  double disk_core_load = 0;
+  for (const ThreadLoad& thread : threads) {
+    if (thread.needs_disk_core) {
+      disk_core_load += thread.load;
+    } else {
+      other_threads.push_back(thread);
+    }
+  }
+  if (cores.size() < kMinCoreCountWithDiskCore || other_threads.size() == threads.size() ||
+      disk_core_load > kMaxDiskCoreLoad) {
+    balance_threads(threads, cores);
+    return false;
+  }
+  balance_threads(other_threads, CoreList(cores.begin() + 1, cores.end()));
+  auto other_thread = other_threads.begin();
+  for (ThreadLoad& thread : threads) thread.core = thread.needs_disk_core ? cores.front() : other_thread++->core;
+  return true;
 }
 
 }  // namespace lomond

@@ -22,7 +22,7 @@ constexpr double update_mean(double mean, double measurement) { return (mean + m
 
 class CorePolicy {
  public:
-  // Stages take `cores` from the front.
+  // Stages take `cores` from the front, and only Stage::kCommit takes the first.
   explicit CorePolicy(CoreList cores);
 
   // Every core belongs to one stage, and Stage::kBulk has at least one.
@@ -34,6 +34,7 @@ class CorePolicy {
   void resize_stage(Stage stage, std::size_t core_count);
 
   std::size_t core_count_;
+  int disk_core_;
   StageArray<CoreList> cores_;
   StageArray<double> mean_loads_{};
   double mean_excess_load_ = 0;  // The foreign load that the idle cores could not take.
@@ -42,9 +43,13 @@ class CorePolicy {
 struct ThreadLoad {
   int core = 0;
   double load = 0;
+  bool needs_disk_core = false;
 };
 
 // Puts each thread on one of `cores`, and moves as few as it takes to make the cores' loads nearly equal.
 void balance_threads(std::span<ThreadLoad> threads, const CoreList& cores);
+// As balance_threads. If the other threads can spare cores.front(), those that need the disk's core get it to
+// themselves, and the result is true.
+bool place_threads(std::span<ThreadLoad> threads, const CoreList& cores);
 
 }  // namespace lomond

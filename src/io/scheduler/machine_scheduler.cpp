@@ -119,12 +119,13 @@ class MachineScheduler {
     if (policy_.get_cores(stage).empty()) return;
     std::vector<ThreadLoad> threads;
     for (const Task& task : tasks_) {
-      if (task.stage == stage) threads.push_back({task.slot->core, task.mean_load});
+      if (task.stage == stage) threads.push_back({task.slot->core, task.mean_load, task.slot->needs_disk_core});
     }
-    balance_threads(threads, policy_.get_cores(stage));
+    const bool has_disk_core = place_threads(threads, policy_.get_cores(stage));
     auto thread = threads.begin();
     for (const Task& task : tasks_) {
       if (task.stage != stage) continue;
+      task.slot->has_disk_core = has_disk_core && thread->needs_disk_core;
       if (const int core = thread++->core; task.slot->core.exchange(core) != core) {
         set_thread_cores({core}, task.id);
         set_thread_class(ThreadClass::kStep, task.id);
@@ -145,6 +146,7 @@ class MachineScheduler {
       if (has_own_cores && task.slot->core != kNoCore) {
         pinned_ids.insert(task.id);
       } else if (task.slot->core.exchange(kNoCore) != kNoCore || has_changed || !task.is_confined) {
+        task.slot->has_disk_core = false;
         set_thread_cores(bulk_cores_, task.id);
         if (is_service(task.stage)) set_thread_class(ThreadClass::kUrgent, task.id);
         task.is_confined = true;
