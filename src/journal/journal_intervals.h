@@ -50,6 +50,8 @@ constexpr Duration kLinkedTakeoverTimeout = 100 * kMillisecond;
 
 // A waiting writer checks this often that its relay is alive, and repeats the announcement of its request.
 constexpr Duration kRelayCheckPeriod = 200 * kMillisecond;
+// A writer with an early turn polls for its reply for this long, which is a few times the duration of a flush.
+constexpr Duration kMaxEarlyTurnWait = 200 * kMicrosecond;
 // Bounds the time between the start of a new relay and the next commit.
 constexpr Duration kMaxRelayRetryDelay = 64 * kMillisecond;
 // A relay collects a stream's commits for its followers for this long, or for twice as long if it is idle.

@@ -69,6 +69,7 @@ void GroupClient::handle_reply(int replica_index, const Reply& reply) {
 void GroupClient::handle_flushes(int replica_index, const FlushReply& reply) {
   const Timestamp now = environment.get_time();
   Timestamp first_send_time = kNever;
+  acknowledgement_count += replica_index == standby_index_ ? 0 : 1;
   // A round was held for its last records, so those are the most urgent.
   for (auto next = reply.lengths.rbegin(); next != reply.lengths.rend(); ++next) {
     const FlushedLength& flush = *next;

@@ -130,8 +130,9 @@ class GroupClient {
   int read_replica_index;  // Shared, so that only one reader has to detect an unresponsive replica.
   ReadSelector read_selector;
   std::size_t reader_count = 0;
-  std::size_t uncommitted_size = 0;  // Of all writers.
-  std::uint64_t progress_count = 0;  // Rises with each commit and each received batch of records.
+  std::size_t uncommitted_size = 0;         // Of all writers.
+  std::uint64_t progress_count = 0;         // Rises with each commit and each received batch of records.
+  std::uint64_t acknowledgement_count = 0;  // Of the FlushReply messages from other replicas than the standby.
 
  private:
   friend class ClientSession;

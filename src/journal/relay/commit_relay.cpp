@@ -123,6 +123,8 @@ class CommitRelay::Implementation final : RelayEnvironment {
     writers_[index]->task->grant_turn(std::min(slack, 1.0), get_loop().get_time());
   }
 
+  bool is_dispatched(MailboxIndex index) const override { return writers_[index]->task->get_slot().is_dispatched; }
+
   double get_ahead_progress() const override { return config_.read_ahead_progress(); }
 
   const RelayConfig config_;

@@ -73,6 +73,7 @@ RoundPart LocalRoundPolicy::start_round(std::vector<Writer*>& writers, Timestamp
   ++open_round_number_;
   flight_writers_.swap(open_writers_);
   open_writers_.clear();
+  critical_writers_.clear();
   flight_record_count_ = std::exchange(open_record_count_, 0);
   flight_start_time_ = now;
   flight_deadline_ = now + std::max(kFlightTimeoutFactor * flight_duration_, kMinFlightTimeout);
@@ -105,6 +106,7 @@ void LocalRoundPolicy::select_critical_writers() {
     if (share <= kCriticalShare || std::exchange(writer->is_critical, true)) continue;
     writer->hold_number = open_round_number_;
     ++held_writer_count_;
+    critical_writers_.push_back(writer);
   }
 }
 
@@ -131,6 +133,7 @@ void LocalRoundPolicy::remove_writer(Writer& writer) {
   std::erase(background_writers_, &writer);
   std::erase(open_writers_, &writer);
   std::erase(flight_writers_, &writer);
+  std::erase(critical_writers_, &writer);
 }
 
 RoundPolicy::QuietPeriod LocalRoundPolicy::get_quiet_period(Timestamp now) const {

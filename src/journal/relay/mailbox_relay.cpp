@@ -64,6 +64,7 @@ std::span<std::atomic<std::uint64_t>> MailboxRelay::get_request_bits() const {
 
 void MailboxRelay::run_pass(Timestamp now) {
   if (doorbell_.quiet_progress != RelayDoorbell::kAwake) doorbell_.quiet_progress = RelayDoorbell::kAwake;
+  for (const auto& group : groups_) grant_early_turns(*group);
   queue_replies(now);
   for (std::size_t first_index = 0; std::atomic<std::uint64_t> & word : get_request_bits()) {
     for (std::uint64_t bits = word == 0 ? 0 : word.exchange(0); bits != 0; bits &= bits - 1) {
@@ -169,7 +170,21 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
   group.client.set_hedging(environment_.get_ahead_progress() == 0 ||
                            std::ranges::any_of(round_, &RoundPolicy::Writer::sets_pace));
   group.client.send_round_part(part);
-  if (part == RoundPart::kLast) group.policy->select_critical_writers();
+  if (part != RoundPart::kLast) return;
+  group.policy->select_critical_writers();
+  group.acknowledgement_count = group.client.acknowledgement_count;
+}
+
+// The disk flushes the two logs one after the other. During the second flush, the critical writers get their cores.
+void MailboxRelay::grant_early_turns(Group& group) {
+  if (!group.acknowledgement_count || group.acknowledgement_count == group.client.acknowledgement_count) return;
+  group.acknowledgement_count.reset();
+  for (RoundPolicy::Writer* writer : group.policy->get_critical_writers()) {
+    auto& client = static_cast<Client&>(*writer);
+    if (client.state != State::kCommitting || !environment_.is_dispatched(client.index)) continue;
+    client.has_early_turn = client.mailbox.has_early_turn = true;
+    environment_.wake_writer(client.index, -client.urgency);
+  }
 }
 
 void MailboxRelay::handle_commit(Client& client, const RecordBatch& records) {
@@ -195,6 +210,8 @@ void MailboxRelay::send_reply(Client& client) {
   client.mailbox.status = client.writer ? client.writer->get_status() : StreamWriter::Status();
   client.mailbox.commit_time = client.commit_time;
   client.mailbox.request.store(RelayRequest::kNone, std::memory_order_release);
+  // A writer clears its flag before it looks for the reply again, so either it sees the reply or it is woken.
+  if (std::exchange(client.has_early_turn, false) && client.mailbox.has_early_turn.exchange(false)) return;
   const double slack = client.has_steps() ? client.progress - std::ranges::min(min_progress_) : client.progress;
   const double urgency = client.progress == kRealTimeProgress ? 1 : client.urgency;
   environment_.wake_writer(client.index, urgency > 0 ? -urgency : std::max(slack, kMinSlack));

@@ -16,9 +16,11 @@ class RelayEnvironment {
   virtual GroupRouter& get_router() = 0;
   // Called for each commit, with its records, and when the stream's writer stops.
   virtual void publish_commit(MailboxIndex index, const RecordBatch& records, const ChainWriter& writer) = 0;
-  // The mailbox has its reply. `slack` is minus its writer's urgency, or else how far that is ahead of the slowest one,
-  // in units of progress.
+  // The mailbox has its reply, or has_early_turn. `slack` is minus its writer's urgency, or else how far that is ahead
+  // of the slowest one, in units of progress.
   virtual void wake_writer(MailboxIndex index, double slack) = 0;
+  // Whether the writer's turns wait for a reserved core, where polling for a reply displaces no other work for long.
+  virtual bool is_dispatched(MailboxIndex index) const = 0;
   // The run does not wait for a writer with at least this progress. Returns 0 if it is unknown.
   virtual double get_ahead_progress() const = 0;
 };
@@ -47,6 +49,8 @@ class MailboxRelay {
     GroupClient& client;
     std::unique_ptr<RoundPolicy> policy;
     std::size_t mailbox_count = 0;
+    // The client's acknowledgement_count at the end of a round, until its first acknowledgement.
+    std::optional<std::uint64_t> acknowledgement_count;
   };
 
   enum class State : std::uint8_t { kIdle, kWaitingForRound, kCommitting, kWaitingForReply };
@@ -58,6 +62,7 @@ class MailboxRelay {
     RelayMailbox& mailbox;
     Group* group = nullptr;  // That of its writer, as of the last reply.
     State state = State::kCommitting;
+    bool has_early_turn = false;  // A copy, which spares the other replies an access to the mailbox.
     Bytes record_parts;
     std::optional<ChainWriter> writer;  // An invalid request ends it.
   };
@@ -70,6 +75,7 @@ class MailboxRelay {
   void read_request(Client& client, Timestamp now);
   bool accept_request(Client& client, std::size_t payload_size);
   void send_round(Group& group, Timestamp now);
+  void grant_early_turns(Group& group);
   void handle_commit(Client& client, const RecordBatch& records);
   void queue_reply(Client& client);
   void send_reply(Client& client);

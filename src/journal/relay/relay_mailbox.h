@@ -17,6 +17,9 @@ enum class RelayRequest : std::uint8_t { kNone, kOpen, kRecordPart, kRecordEnd, 
 // Belongs to one stream. One request is in flight at most, and the first one, kOpen, is made by the relay itself.
 struct RelayMailbox {
   std::atomic<RelayRequest> request;  // The writer sets it after the payload, and the relay clears it after the reply.
+  // The writer has been given its core before the reply, and polls for that. The relay sets this, and clears it after
+  // the reply. A writer that clears it first sleeps again, and needs another wake-up.
+  std::atomic<bool> has_early_turn;
   std::atomic<std::uint16_t> payload_size;
   std::atomic<double> progress;  // See RoundPolicy.
   StreamWriter::Status status;

@@ -57,8 +57,11 @@ class MailboxClient {
   std::optional<StreamWriter::Status> wait_for_reply() {
     const ScopedActivity activity(Activity::kCommit);
     const Timestamp wait_time = get_monotonic_time();
-    const auto has_reply = [this] { return mailbox_.request == RelayRequest::kNone; };
-    while (!turn_signal_.wait_for(kRelayCheckPeriod, has_reply)) {
+    while (!has_reply()) {
+      if (turn_signal_.wait_for(kRelayCheckPeriod, [this] { return has_reply() || mailbox_.has_early_turn; })) {
+        poll_reply();
+        continue;
+      }
       if (is_closed_by_peer(socket_)) return std::nullopt;
       doorbell_.announce_request(open_reply_.mailbox_index, kRealTimeProgress);
       eventfd_write(wakeup_.get(), 1);
@@ -70,6 +73,15 @@ class MailboxClient {
   ByteSpan get_payload() const { return mailbox_.get_payload(); }
 
  private:
+  bool has_reply() const { return mailbox_.request == RelayRequest::kNone; }
+
+  void poll_reply() {
+    if (has_reply()) return;
+    const Timestamp deadline = get_monotonic_time() + kMaxEarlyTurnWait;
+    while (!has_reply() && get_monotonic_time() < deadline) __builtin_ia32_pause();
+    if (!has_reply()) mailbox_.has_early_turn = false;
+  }
+
   FileDescriptor socket_;
   OpenWriterReply open_reply_;
   const Futex& turn_signal_;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <span>
 #include <vector>
 
 #include "journal/protocol/messages.h"
@@ -63,6 +64,8 @@ class RoundPolicy {
   virtual RoundPart start_round(std::vector<Writer*>& writers, Timestamp now, Duration commit_latency) = 0;
   // Follows the sending of a RoundPart::kLast, so that the replicas flush meanwhile.
   virtual void select_critical_writers() {}
+  // Returns those of the round in flight.
+  virtual std::span<Writer* const> get_critical_writers() const { return {}; }
   virtual void handle_commit(Writer& writer, Timestamp now, Duration commit_latency) = 0;
   // Returns when a writer whose record has committed may start its turn. The result rises with its progress.
   virtual Timestamp get_reply_time(const Writer& /*writer*/) const { return 0; }

@@ -101,6 +101,8 @@ class CheckedRelay final : RelayEnvironment {
                            });
   }
 
+  bool is_dispatched(MailboxIndex /*index*/) const override { return false; }
+
   double get_ahead_progress() const override { return ahead_progress; }
 
   Simulator& simulator_;
