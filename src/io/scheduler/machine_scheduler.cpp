@@ -57,6 +57,7 @@ class MachineScheduler {
     MachineLoads loads{.foreign = static_cast<double>(other_time) / interval,
                        .idle = static_cast<double>(core_times_.idle - start_times.idle) / interval};
     while (tasks_.size() < table_.slot_count) tasks_.push_back({&table_.slots[tasks_.size()]});
+    free_orphaned_slots();
     for (Task& task : tasks_) {
       const double load = measure_task(task, interval);
       loads.stages[task.stage] += load;
@@ -68,24 +69,42 @@ class MachineScheduler {
     return loads;
   }
 
+  // The workers of other hosts outlive a relay, and get new slots from its successor.
+  void free_orphaned_slots() {
+    std::map<pid_t, bool> is_running_by_id;
+    for (const Task& task : tasks_) {
+      const pid_t owner_id = task.slot->owner_id;
+      if (owner_id == 0) continue;
+      const auto [entry, is_new] = is_running_by_id.try_emplace(owner_id);
+      if (is_new) entry->second = read_process_cpu_time(owner_id).has_value();
+      if (entry->second) continue;
+      task.slot->task_id = 0;
+      set_dispatched(*task.slot, false);
+      task.slot->owner_id = 0;
+    }
+  }
+
   // Returns the task's load during the last `interval`.
   static double measure_task(Task& task, double interval) {
     TaskSlot& slot = *task.slot;
     const std::uint32_t turn_count = slot.turn_signal.get_change_count();
-    if (const pid_t id = slot.task_id; id != task.id) task = {.slot = &slot, .id = id, .turn_count = turn_count};
+    const pid_t id = slot.task_id;
+    const bool is_new = id != task.id;
+    if (is_new) task = {.slot = &slot, .id = id, .turn_count = turn_count};
     task.stage = slot.stage;
     std::optional<Duration> cpu_time;
     if (task.id != 0) cpu_time = (is_service(task.stage) ? read_thread_cpu_time : read_process_cpu_time)(task.id);
     if (!cpu_time) {
       task = {&slot};
       set_dispatched(slot, false);
-      if (const pid_t owner_id = slot.owner_id; owner_id != 0 && !read_process_cpu_time(owner_id)) {
-        slot.task_id = 0;
-        slot.owner_id = 0;
-      }
       return 0;
     }
     const Duration work_time = std::max(*cpu_time - slot.polling_time, task.work_time);
+    // A process can be much older than its slot. A younger one loses at most one interval here.
+    if (is_new && static_cast<double>(*cpu_time) > interval) {
+      task.cpu_time = *cpu_time;
+      task.work_time = work_time;
+    }
     task.polling_load = static_cast<double>(*cpu_time - std::exchange(task.cpu_time, *cpu_time)) / interval;
     const double load = static_cast<double>(work_time - std::exchange(task.work_time, work_time)) / interval;
     task.polling_load -= load;

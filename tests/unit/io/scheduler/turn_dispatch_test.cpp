@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 
 #include <deque>
 
+#include "io/event_loop.h"
 #include "io/process.h"
 #include "io/scheduler/core_poller.h"
 #include "io/scheduler/machine_scheduler.h"
@@ -108,6 +110,27 @@ TEST_F(TurnDispatchTest, LosesNoTurnWhenTheSchedulerStartsToDispatchASession) {
   EXPECT_EQ(turn_count, granted_count);
   worker.request_stop();
   session.grant_turn(0, 0);
+}
+
+// A second slot of the same worker would count its load twice, and move it to the cores of bulk work.
+TEST_F(TurnDispatchTest, FreesTheSlotOfAnEndedRelayWhileItsWorkerRuns) {
+  const pid_t worker_id = getpid();
+  const pid_t relay_id = fork();
+  if (relay_id == 0) {
+    const ScheduledTask session(table_, Stage::kSession, worker_id);
+    _exit(0);
+  }
+  ASSERT_EQ(waitpid(relay_id, nullptr, 0), relay_id);
+  const TaskSlot& orphaned_slot = table_.slots[0];
+  ASSERT_EQ(orphaned_slot.task_id, worker_id);
+  const ScheduledTask session(table_, Stage::kSession, worker_id);
+  const std::jthread scheduler = start_scheduler(table_, {1000, 1001, 1002, 1003, 1004});
+  for (const Timestamp deadline = get_monotonic_time() + 20 * kSecond;
+       orphaned_slot.owner_id != 0 && get_monotonic_time() < deadline;)
+    sleep_for(kMillisecond);
+  EXPECT_EQ(orphaned_slot.owner_id, 0);
+  EXPECT_EQ(orphaned_slot.task_id, 0);
+  EXPECT_EQ(session.get_slot().task_id, worker_id);
 }
 
 }  // namespace
