@@ -71,11 +71,12 @@ void GroupClient::handle_flushes(int replica_index, const FlushReply& reply) {
   Timestamp first_send_time = kNever;
   acknowledgement_count += replica_index == standby_index_ ? 0 : 1;
   // A round was held for its last records, so those are the most urgent.
-  for (auto next = reply.lengths.rbegin(); next != reply.lengths.rend(); ++next) {
-    const FlushedLength& flush = *next;
-    const auto position = writers_.find(flush.session_id);
-    if (position == writers_.end()) continue;
-    first_send_time = std::min(first_send_time, position->second->handle_flush(replica_index, flush, now));
+  for (const bool is_urgent : {true, false}) {
+    for (auto next = reply.lengths.rbegin(); next != reply.lengths.rend(); ++next) {
+      const auto position = writers_.find(next->session_id);
+      if (position == writers_.end() || position->second->is_urgent_ != is_urgent) continue;
+      first_send_time = std::min(first_send_time, position->second->handle_flush(replica_index, *next, now));
+    }
   }
   if (first_send_time != kNever) standby_selector_.add_sample(replica_index, now - first_send_time);
   send_round();

@@ -48,6 +48,9 @@ class StreamWriter final : public ClientSession {
   // `handler` is called after each commit, with its records, and when the writer stops. It may only append a seal.
   void set_commit_handler(std::function<void(const RecordBatch&)> handler) { on_commit_ = std::move(handler); }
 
+  // The acknowledgements of an urgent writer are handled before the others of the same message.
+  void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
+
   Phase get_phase() const { return phase_; }
   const std::string& get_stream() const { return stream_; }
   std::uint64_t get_record_count() const { return log_.record_count; }
@@ -118,6 +121,7 @@ class StreamWriter final : public ClientSession {
 
   Epoch epoch_;
   Phase phase_ = Phase::kFencing;
+  bool is_urgent_ = false;
   std::array<ReplicaProgress, kReplicaCount> replicas_;
   // The records from retained_length_ on: those that are uncommitted, or wait for the standby's next batch.
   RecordQueue records_;

@@ -159,6 +159,7 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
     const ByteSpan payload = client.mailbox.get_payload();
     if (!accept_request(client, payload.size())) continue;
     client.mailbox.round_time = now;
+    client.writer->set_urgent(false);
     if (client.record_parts.empty()) {
       client.writer->append_record(payload);
     } else {
@@ -173,6 +174,9 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
   if (part != RoundPart::kLast) return;
   group.policy->select_critical_writers();
   group.acknowledgement_count = group.client.acknowledgement_count;
+  for (RoundPolicy::Writer* writer : group.policy->get_critical_writers()) {
+    if (auto& chain_writer = static_cast<Client*>(writer)->writer) chain_writer->set_urgent(true);
+  }
 }
 
 // The disk flushes the two logs one after the other. During the second flush, the critical writers get their cores.
