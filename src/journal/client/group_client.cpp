@@ -169,6 +169,8 @@ void GroupClient::send_appends(int replica_index, Timestamp now, RoundPart part)
     }
     if (appends.empty() && !must_end_round()) break;
     message_part = part == RoundPart::kLast && !queues.unsent.empty() ? RoundPart::kPartial : part;
+    // On a shared disk, each write of a direct client would delay the relay's round.
+    if (options_.has_shared_disk && !options_.standby_index) message_part = RoundPart::kDeferrable;
     queues.has_open_round = message_part == RoundPart::kPartial;
     ++message_count_;
     environment.send_request(replica_index, round_);

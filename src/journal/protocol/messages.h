@@ -15,7 +15,7 @@ using SessionId = std::uint64_t;
 // The latest incarnation of each replica that the sender knows. Each start of a replica is a new incarnation.
 using Incarnations = std::array<std::uint64_t, kReplicaCount>;
 
-inline constexpr std::uint32_t kProtocolVersion = 8;
+inline constexpr std::uint32_t kProtocolVersion = 9;
 
 // A client's first request. It sends no other before the ViewReply.
 struct HelloRequest {
@@ -54,8 +54,9 @@ struct Append {
 // A client that has one round in flight sends the next one's records early, so that only the flush remains at its end.
 enum class RoundPart : std::uint8_t {
   kWhole,
-  kPartial,  // The replica flushes it with the next round that ends, or after at most two ticks.
-  kLast,     // May have no appends.
+  kPartial,     // The replica flushes it with the next round that ends, or after at most two ticks.
+  kLast,        // May have no appends.
+  kDeferrable,  // As kWhole, but it waits for the end of another client's open round, and so shares its flush.
 };
 
 // The records of any number of a client's writers.
