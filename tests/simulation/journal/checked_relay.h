@@ -35,6 +35,7 @@ class CheckedRelay final : RelayEnvironment {
   std::size_t get_session_count() const { return sessions_.size(); }
 
   double ahead_progress = 0;
+  std::size_t early_turn_count = 0;
 
  private:
   struct Session {
@@ -95,13 +96,23 @@ class CheckedRelay final : RelayEnvironment {
 
   void wake_writer(MailboxIndex index, double /*slack*/) override {
     const std::shared_ptr<Session>& session = sessions_.at(index);
+    early_turn_count += session->mailbox.has_early_turn ? 1 : 0;
+    schedule_turn(session);
+  }
+
+  // A session whose turn is early looks for its reply again, or sleeps until the next wake-up.
+  void schedule_turn(const std::shared_ptr<Session>& session) {
     client_.schedule_event(simulator_.draw_delay(session->workload.max_turn_duration),
                            [this, weak = std::weak_ptr(session)] {
-                             if (const auto woken = weak.lock()) run_turn(*woken);
+                             const auto woken = weak.lock();
+                             if (!woken) return;
+                             if (woken->mailbox.request == RelayRequest::kNone) return run_turn(*woken);
+                             if (simulator_.random.draw_boolean(0.5)) return schedule_turn(woken);
+                             woken->mailbox.has_early_turn = false;
                            });
   }
 
-  bool is_dispatched(MailboxIndex /*index*/) const override { return false; }
+  bool is_dispatched(MailboxIndex /*index*/) const override { return true; }
 
   double get_ahead_progress() const override { return ahead_progress; }
 

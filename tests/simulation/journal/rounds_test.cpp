@@ -140,9 +140,10 @@ TEST(RoundsTest, ReaderGetsTheLastRecordOfAnIdleWriterWithinTwoTicks) {
 TEST(RoundsTest, RoundsInPartsSurviveTheFailureOfEachReplica) {
   constexpr std::size_t kSessionCount = 80;
   constexpr std::uint64_t kSessionStepCount = 30;
-  for (int failed_index = 0; failed_index < 2 * kReplicaCount; ++failed_index) {
+  for (int failed_index = 0; failed_index < 4 * kReplicaCount; ++failed_index) {
     SCOPED_TRACE(failed_index);
     RelayScenario scenario;
+    for (ReplicaNode& replica : scenario.replicas) replica.has_log_core = failed_index >= 2 * kReplicaCount;
     SimulatedRouter router{{&scenario.clients.back()}};
     CheckedRelay relay(scenario.simulator, router);
     for (std::size_t index = 0; index < kSessionCount; ++index) {
@@ -151,7 +152,7 @@ TEST(RoundsTest, RoundsInPartsSurviveTheFailureOfEachReplica) {
     }
     scenario.measure_wait([&] { return scenario.oracles.back().get_length() >= kSessionStepCount / 4; });
     ReplicaNode& replica = scenario.replicas[failed_index % kReplicaCount];
-    if (failed_index < kReplicaCount) {
+    if (failed_index / kReplicaCount % 2 == 0) {
       replica.crash();
     } else {
       replica.paused_until = scenario.simulator.get_time() + 3600 * kSecond;
@@ -161,6 +162,19 @@ TEST(RoundsTest, RoundsInPartsSurviveTheFailureOfEachReplica) {
       EXPECT_EQ(scenario.oracles[index].get_length(), kSessionStepCount);
     EXPECT_GT(scenario.clients.back().partial_round_count, 0);
   }
+}
+
+TEST(RoundsTest, EarlyTurnsLoseNoReply) {
+  RelayScenario scenario;
+  SimulatedRouter router{{&scenario.clients.back()}};
+  CheckedRelay relay(scenario.simulator, router);
+  for (std::size_t index = 0; index < 4; ++index) {
+    scenario.oracles.push_back({fmt::format("local-{}", index)});
+    relay.add_session(scenario.oracles.back(), {kStepCount, 100 * kMicrosecond, 0, 1e-4});
+  }
+  scenario.measure_wait([&] { return relay.get_session_count() == 0; });
+  EXPECT_EQ(scenario.oracles.back().get_length(), kStepCount);
+  EXPECT_GT(relay.early_turn_count, kStepCount);
 }
 
 TEST(RoundsTest, TwoReplicasOfOneMachineCommitOnlyWithTheThird) {
