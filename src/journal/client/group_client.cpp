@@ -9,6 +9,8 @@ namespace {
 
 // The standby's batch is also sent at this size.
 constexpr std::size_t kMaxRoundSize = 256 << 10;
+// An urgent writer's next record waits for these, which take a few microseconds.
+constexpr std::size_t kMaxFlushesPerWakeup = 12;
 
 // A replica becomes the standby when it is this many times slower than the preferred one. On a shared disk, a third
 // writer slows the other two.
@@ -47,6 +49,7 @@ void GroupClient::handle_disconnect(int replica_index) { change_view(replica_ind
 void GroupClient::handle_reply(int replica_index, const Reply& reply) {
   if (const auto* view = std::get_if<ViewReply>(&reply)) return change_view(replica_index, view->incarnations);
   if (const auto* flushes = std::get_if<FlushReply>(&reply)) return handle_flushes(replica_index, *flushes);
+  handle_deferred_flushes();
   if (std::holds_alternative<RecordsReply>(reply)) {
     ++progress_count;
     last_records_times_[replica_index] = environment.get_time();
@@ -70,19 +73,40 @@ void GroupClient::handle_flushes(int replica_index, const FlushReply& reply) {
   const Timestamp now = environment.get_time();
   Timestamp first_send_time = kNever;
   acknowledgement_count += replica_index == standby_index_ ? 0 : 1;
+  const auto is_urgent = [this](const FlushedLength& flush) {
+    const auto position = writers_.find(flush.session_id);
+    return position != writers_.end() && position->second->is_urgent_;
+  };
+  const bool has_urgent_writer = options_.has_shared_disk && std::ranges::any_of(reply.lengths, is_urgent);
   // A round was held for its last records, so those are the most urgent.
-  for (const bool is_urgent : {true, false}) {
-    for (auto next = reply.lengths.rbegin(); next != reply.lengths.rend(); ++next) {
-      const auto position = writers_.find(next->session_id);
-      if (position == writers_.end() || position->second->is_urgent_ != is_urgent) continue;
-      first_send_time = std::min(first_send_time, position->second->handle_flush(replica_index, *next, now));
+  for (auto next = reply.lengths.rbegin(); next != reply.lengths.rend(); ++next) {
+    if (has_urgent_writer && !is_urgent(*next)) {
+      deferred_flushes_.emplace_back(replica_index, *next);
+    } else {
+      first_send_time = std::min(first_send_time, handle_flush(replica_index, *next, now));
     }
   }
   if (first_send_time != kNever) standby_selector_.add_sample(replica_index, now - first_send_time);
   send_round();
 }
 
+Timestamp GroupClient::handle_flush(int replica_index, const FlushedLength& flush, Timestamp now) {
+  const auto position = writers_.find(flush.session_id);
+  return position == writers_.end() ? kNever : position->second->handle_flush(replica_index, flush, now);
+}
+
+void GroupClient::handle_deferred_flushes(std::size_t max_count) {
+  if (deferred_flushes_.empty()) return;
+  const Timestamp now = environment.get_time();
+  for (; max_count > 0 && !deferred_flushes_.empty(); --max_count) {
+    const auto [replica_index, flush] = deferred_flushes_.front();
+    deferred_flushes_.pop_front();
+    handle_flush(replica_index, flush, now);
+  }
+}
+
 void GroupClient::change_view(int replica_index, std::optional<Incarnations> view) {
+  handle_deferred_flushes();
   const bool is_reset = is_available(replica_index) != view.has_value();
   views_[replica_index] = view;
   if (is_reset) {
@@ -205,6 +229,7 @@ void GroupClient::select_read_replica() {
 }
 
 void GroupClient::handle_wakeup() {
+  handle_deferred_flushes(kMaxFlushesPerWakeup);
   if (wakeup_time_ <= environment.get_time()) advance_sessions();
   send_round();
 }

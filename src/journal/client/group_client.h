@@ -3,6 +3,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <map>
 #include <optional>
 
@@ -79,7 +80,7 @@ class GroupClient {
   void handle_disconnect(int replica_index);
   // Must be called at get_wakeup_time.
   void handle_wakeup();
-  Timestamp get_wakeup_time() const { return std::min(wakeup_time_, round_time_); }
+  Timestamp get_wakeup_time() const { return deferred_flushes_.empty() ? std::min(wakeup_time_, round_time_) : 0; }
   // Sends the records that the writers have appended since the last call, in one message per replica.
   void send_round();
   // As send_round, for a round in several parts. Replicas flush it after a call with another `part` than kPartial.
@@ -152,6 +153,8 @@ class GroupClient {
 
   void change_view(int replica_index, std::optional<Incarnations> view);
   void handle_flushes(int replica_index, const FlushReply& reply);
+  Timestamp handle_flush(int replica_index, const FlushedLength& flush, Timestamp now);
+  void handle_deferred_flushes(std::size_t max_count = SIZE_MAX);
   void advance_sessions();
   StandbySelector::Waits get_waits(Timestamp now) const;
   // Returns the replica that should forward a writer's next bulk records, if any.
@@ -163,6 +166,8 @@ class GroupClient {
   std::array<std::optional<Incarnations>, kReplicaCount> views_;
   std::array<Timestamp, kReplicaCount> last_records_times_{};
   std::array<ReplicaQueues, kReplicaCount> queues_;
+  // By replica index. They came with those of urgent writers, and precede every other kind of reply.
+  std::deque<std::pair<int, FlushedLength>> deferred_flushes_;
   StandbySelector standby_selector_;
   int standby_index_ = 0;
   bool is_hedging_ = true;

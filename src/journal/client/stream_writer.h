@@ -48,7 +48,7 @@ class StreamWriter final : public ClientSession {
   // `handler` is called after each commit, with its records, and when the writer stops. It may only append a seal.
   void set_commit_handler(std::function<void(const RecordBatch&)> handler) { on_commit_ = std::move(handler); }
 
-  // The acknowledgements of an urgent writer are handled before the others of the same message.
+  // On a shared disk, the other acknowledgements of a message that has an urgent writer's wait for the next wake-ups.
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
 
   Phase get_phase() const { return phase_; }

@@ -73,7 +73,7 @@ RoundPart LocalRoundPolicy::start_round(std::vector<Writer*>& writers, Timestamp
   ++open_round_number_;
   flight_writers_.swap(open_writers_);
   open_writers_.clear();
-  critical_writers_.clear();
+  urgent_writers_.clear();
   flight_record_count_ = std::exchange(open_record_count_, 0);
   flight_start_time_ = now;
   flight_deadline_ = now + std::max(kFlightTimeoutFactor * flight_duration_, kMinFlightTimeout);
@@ -102,11 +102,17 @@ void LocalRoundPolicy::select_critical_writers() {
   if (max_urgency == 0) return;
   for (Writer* writer : flight_writers_) {
     const double share = get_urgency(writer) / max_urgency;
-    if (share > kUrgentShare) writer->urgency = share;
+    if (share <= kUrgentShare) continue;
+    writer->urgency = share;
+    urgent_writers_.push_back(writer);
     if (share <= kCriticalShare || std::exchange(writer->is_critical, true)) continue;
     writer->hold_number = open_round_number_;
     ++held_writer_count_;
-    critical_writers_.push_back(writer);
+  }
+  // The commits of the urgent writers show that the flight has ended. The relay handles the others while it waits.
+  if (urgent_writers_.empty()) return;
+  for (Writer* writer : flight_writers_) {
+    if (writer->urgency == 0) leave_round(*writer);
   }
 }
 
@@ -133,7 +139,7 @@ void LocalRoundPolicy::remove_writer(Writer& writer) {
   std::erase(background_writers_, &writer);
   std::erase(open_writers_, &writer);
   std::erase(flight_writers_, &writer);
-  std::erase(critical_writers_, &writer);
+  std::erase(urgent_writers_, &writer);
 }
 
 RoundPolicy::QuietPeriod LocalRoundPolicy::get_quiet_period(Timestamp now) const {

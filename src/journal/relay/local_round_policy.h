@@ -16,7 +16,7 @@ class LocalRoundPolicy final : public RoundPolicy {
   Timestamp get_send_time() const override;
   RoundPart start_round(std::vector<Writer*>& writers, Timestamp now, Duration commit_latency) override;
   void select_critical_writers() override;
-  std::span<Writer* const> get_critical_writers() const override { return critical_writers_; }
+  std::span<Writer* const> get_urgent_writers() const override { return urgent_writers_; }
   void handle_commit(Writer& writer, Timestamp now, Duration commit_latency) override;
   void remove_writer(Writer& writer) override;
   QuietPeriod get_quiet_period(Timestamp now) const override;
@@ -38,7 +38,7 @@ class LocalRoundPolicy final : public RoundPolicy {
   std::vector<Writer*> open_writers_;
   std::size_t flight_record_count_ = 0;
   std::vector<Writer*> flight_writers_;
-  std::vector<Writer*> critical_writers_;
+  std::vector<Writer*> urgent_writers_;
   Timestamp flight_start_time_ = 0;
   Timestamp flight_deadline_ = 0;
   Duration flight_duration_ = 0;  // The mean.

@@ -174,7 +174,7 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
   if (part != RoundPart::kLast) return;
   group.policy->select_critical_writers();
   group.acknowledgement_count = group.client.acknowledgement_count;
-  for (RoundPolicy::Writer* writer : group.policy->get_critical_writers()) {
+  for (RoundPolicy::Writer* writer : group.policy->get_urgent_writers()) {
     if (auto& chain_writer = static_cast<Client*>(writer)->writer) chain_writer->set_urgent(true);
   }
 }
@@ -183,9 +183,10 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
 void MailboxRelay::grant_early_turns(Group& group) {
   if (!group.acknowledgement_count || group.acknowledgement_count == group.client.acknowledgement_count) return;
   group.acknowledgement_count.reset();
-  for (RoundPolicy::Writer* writer : group.policy->get_critical_writers()) {
+  for (RoundPolicy::Writer* writer : group.policy->get_urgent_writers()) {
     auto& client = static_cast<Client&>(*writer);
-    if (client.state != State::kCommitting || !environment_.is_dispatched(client.index)) continue;
+    if (!client.is_critical || client.state != State::kCommitting || !environment_.is_dispatched(client.index))
+      continue;
     client.has_early_turn = client.mailbox.has_early_turn = true;
     environment_.wake_writer(client.index, -client.urgency);
   }

@@ -65,7 +65,7 @@ class RoundPolicy {
   // Follows the sending of a RoundPart::kLast, so that the replicas flush meanwhile.
   virtual void select_critical_writers() {}
   // Returns those of the round in flight.
-  virtual std::span<Writer* const> get_critical_writers() const { return {}; }
+  virtual std::span<Writer* const> get_urgent_writers() const { return {}; }
   virtual void handle_commit(Writer& writer, Timestamp now, Duration commit_latency) = 0;
   // Returns when a writer whose record has committed may start its turn. The result rises with its progress.
   virtual Timestamp get_reply_time(const Writer& /*writer*/) const { return 0; }
