@@ -13,8 +13,6 @@ constexpr double kCoreCountHysteresis = 0.2;
 constexpr double kMinCoreImbalance = 0.08;
 // Covers the kernel's own threads, and tasks that end between two measurements.
 constexpr double kMaxForeignShare = 0.15;
-// The relay and the two replicas of a round then still have one each.
-constexpr std::size_t kMinCoreCountWithDiskCore = 4;
 constexpr double kMaxDiskCoreLoad = 0.6;
 
 }  // namespace

@@ -40,6 +40,9 @@ class CorePolicy {
   double mean_excess_load_ = 0;  // The foreign load that the idle cores could not take.
 };
 
+// The relay and the two replicas of a round then still have one each.
+inline constexpr std::size_t kMinCoreCountWithDiskCore = 4;
+
 struct ThreadLoad {
   int core = 0;
   double load = 0;

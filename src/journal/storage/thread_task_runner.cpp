@@ -60,6 +60,7 @@ void ThreadTaskRunner::run_tasks(Worker& worker) {
   if (&worker == &workers_[kLogQueue]) {
     join_service_stage(Stage::kCommit);
     log_slot_ = find_thread_slot();
+    if (log_slot_ != nullptr) log_slot_.load()->is_log_thread = true;
   } else {
     set_thread_class(ThreadClass::kNormal);
   }
