@@ -13,7 +13,6 @@ constexpr double kCoreCountHysteresis = 0.2;
 constexpr double kMinCoreImbalance = 0.08;
 // Covers the kernel's own threads, and tasks that end between two measurements.
 constexpr double kMaxForeignShare = 0.15;
-constexpr double kMaxDiskCoreLoad = 0.6;
 
 }  // namespace
 
@@ -98,27 +97,6 @@ void balance_threads(std::span<ThreadLoad> threads, const CoreList& cores) {
     lightest.second += thread->load;
     thread->core = lightest.first;
   }
-}
-
-bool place_threads(std::span<ThreadLoad> threads, const CoreList& cores) {
-  std::vector<ThreadLoad> other_threads;
-  double disk_core_load = 0;
-  for (const ThreadLoad& thread : threads) {
-    if (thread.needs_disk_core) {
-      disk_core_load += thread.load;
-    } else {
-      other_threads.push_back(thread);
-    }
-  }
-  if (cores.size() < kMinCoreCountWithDiskCore || other_threads.size() == threads.size() ||
-      disk_core_load > kMaxDiskCoreLoad) {
-    balance_threads(threads, cores);
-    return false;
-  }
-  balance_threads(other_threads, CoreList(cores.begin() + 1, cores.end()));
-  auto other_thread = other_threads.begin();
-  for (ThreadLoad& thread : threads) thread.core = thread.needs_disk_core ? cores.front() : other_thread++->core;
-  return true;
 }
 
 }  // namespace lomond

@@ -40,19 +40,12 @@ class CorePolicy {
   double mean_excess_load_ = 0;  // The foreign load that the idle cores could not take.
 };
 
-// The relay and the two replicas of a round then still have one each.
-inline constexpr std::size_t kMinCoreCountWithDiskCore = 4;
-
 struct ThreadLoad {
   int core = 0;
   double load = 0;
-  bool needs_disk_core = false;
 };
 
 // Puts each thread on one of `cores`, and moves as few as it takes to make the cores' loads nearly equal.
 void balance_threads(std::span<ThreadLoad> threads, const CoreList& cores);
-// As balance_threads. If the other threads can spare cores.front(), those that need the disk's core get it to
-// themselves, and the result is true.
-bool place_threads(std::span<ThreadLoad> threads, const CoreList& cores);
 
 }  // namespace lomond

@@ -30,7 +30,6 @@ class MachineScheduler {
   void update_schedule() {
     policy_.update_loads(measure_loads());
     update_pollers();
-    select_round_roles();
     for (const Stage stage : kServiceStages) pin_services(stage);
     confine_bulk_tasks();
   }
@@ -46,8 +45,6 @@ class MachineScheduler {
     std::uint32_t turn_count = 0;
     double mean_load = 0;
     double mean_turn_rate = 0;
-    bool needs_disk_core = false;
-    bool is_standby = false;   // It belongs to a replica that no round waits for, and runs on bulk_cores_.
     bool is_confined = false;  // To bulk_cores_.
   };
 
@@ -65,7 +62,6 @@ class MachineScheduler {
       const double load = measure_task(task, interval);
       loads.stages[task.stage] += load;
       loads.task_counts[task.stage] += load > 0 ? 1 : 0;
-      if (task.is_standby) loads.stages[Stage::kBulk] += load;
       // A service thread's time is also in that of its node.
       (is_service(task.stage) ? loads.stages[Stage::kBulk] : loads.foreign) -= load + task.polling_load;
     }
@@ -138,33 +134,16 @@ class MachineScheduler {
     for (auto& [key, poller] : stopping_pollers_) poller.request_stop();
   }
 
-  // While a relay sends rounds to two replicas, the third only gets batches and serves readers.
-  void select_round_roles() {
-    std::set<pid_t> standby_ids;
-    bool has_rounds = false;
-    for (Task& task : tasks_) {
-      if (task.stage != Stage::kCommit || !task.slot->is_log_thread) continue;
-      task.needs_disk_core = task.slot->needs_disk_core.exchange(false);
-      has_rounds |= task.needs_disk_core;
-      if (!task.needs_disk_core) standby_ids.insert(task.slot->owner_id);
-    }
-    const bool has_standby = has_rounds && policy_.get_cores(Stage::kCommit).size() >= kMinCoreCountWithDiskCore;
-    for (Task& task : tasks_)
-      task.is_standby = has_standby && task.stage == Stage::kCommit && standby_ids.contains(task.slot->owner_id);
-  }
-
   void pin_services(Stage stage) {
     if (policy_.get_cores(stage).empty()) return;
     std::vector<ThreadLoad> threads;
     for (const Task& task : tasks_) {
-      if (task.stage == stage && !task.is_standby)
-        threads.push_back({task.slot->core, task.mean_load, task.needs_disk_core});
+      if (task.stage == stage) threads.push_back({task.slot->core, task.mean_load});
     }
-    const bool has_disk_core = place_threads(threads, policy_.get_cores(stage));
+    balance_threads(threads, policy_.get_cores(stage));
     auto thread = threads.begin();
     for (const Task& task : tasks_) {
-      if (task.stage != stage || task.is_standby) continue;
-      task.slot->has_disk_core = has_disk_core && thread->needs_disk_core;
+      if (task.stage != stage) continue;
       if (const int core = thread++->core; task.slot->core.exchange(core) != core) {
         set_thread_cores({core}, task.id);
         set_thread_class(ThreadClass::kStep, task.id);
@@ -179,14 +158,12 @@ class MachineScheduler {
     std::set<pid_t> node_ids;
     for (Task& task : tasks_) {
       if (task.id == 0) continue;
-      const bool has_own_cores =
-          task.stage != Stage::kBulk && !task.is_standby && !policy_.get_cores(task.stage).empty();
+      const bool has_own_cores = task.stage != Stage::kBulk && !policy_.get_cores(task.stage).empty();
       set_dispatched(*task.slot, has_own_cores && task.stage == Stage::kSession);
       if (task.id == task.slot->owner_id) node_ids.insert(task.id);
       if (has_own_cores && task.slot->core != kNoCore) {
         pinned_ids.insert(task.id);
       } else if (task.slot->core.exchange(kNoCore) != kNoCore || has_changed || !task.is_confined) {
-        task.slot->has_disk_core = false;
         set_thread_cores(bulk_cores_, task.id);
         if (is_service(task.stage)) set_thread_class(ThreadClass::kUrgent, task.id);
         task.is_confined = true;

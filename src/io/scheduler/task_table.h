@@ -19,12 +19,7 @@ struct alignas(64) TaskSlot {
   std::atomic<pid_t> task_id;   // A thread in a service stage, and otherwise a process; 0 while none runs.
   std::atomic<Stage> stage;
   std::atomic<bool> is_dispatched;  // Its turns wait for a core of Stage::kSession.
-  // A replica's log thread asks to poll on the core that the disk interrupts with each round. The scheduler clears
-  // that.
-  std::atomic<bool> is_log_thread;
-  std::atomic<bool> needs_disk_core;
-  std::atomic<bool> has_disk_core;
-  std::atomic<int> core;  // To which it is pinned, or kNoCore.
+  std::atomic<int> core;            // To which it is pinned, or kNoCore.
   Futex turn_signal;
   // Of the turn that is ready.
   std::atomic<Timestamp> move_time;    // From then on, any core may run it.

@@ -19,9 +19,7 @@ Replica::Replica(int replica_index, std::uint64_t incarnation, Storage& storage,
   incarnations_.at(replica_index) = incarnation;
   view_ = incarnations_;
   for (StoredStream& stored : storage.get_streams()) register_stream(stored);
-  storage.set_flush_handler([this](StoredStream& stored, bool is_acknowledged) {
-    acknowledge_flush(streams_[stored.index], is_acknowledged);
-  });
+  storage.set_flush_handler([this](StoredStream& stored) { acknowledge_flush(streams_[stored.index]); });
   if (storage.is_repaired()) mark_rebuild();
 }
 
@@ -75,28 +73,22 @@ void Replica::finish_batch() {
   publish_urgent_changes();
 }
 
+// Visiting a round's streams again takes about a tenth as long as the write. If they have only been appended to, the
+// lengths that append_batch has noted are their votes, and can leave first.
 void Replica::flush_changes() {
   const LogWrite log_write = std::exchange(requested_write_, std::nullopt)
                                  .value_or(tick_ < open_round_end_tick_ ? LogWrite::kDeferred : LogWrite::kBySize);
-  storage_.flush_changes(log_write, [this] { return take_appended_lengths(); });
-}
-
-// Visiting a round's streams again takes about a tenth as long as the write. If they have only been appended to from
-// the previous submission until the end of the write, the lengths that append_batch has noted are their votes, and can
-// leave first.
-Acknowledger Replica::take_appended_lengths() {
-  std::vector<std::pair<ConnectionId, Reply>> replies;
-  for (const ConnectionId id : appending_client_ids_) {
-    std::vector<FlushedLength>& lengths = clients_.at(id).appended_lengths;
-    replies.emplace_back(id, FlushReply{lengths});
-    lengths.clear();
-  }
+  storage_.flush_changes(log_write, [this] {
+    if (!has_only_appends_) return;
+    for (const ConnectionId id : appending_client_ids_) network_.send_reply(id, clients_.at(id).appended_lengths);
+    are_lengths_sent_ = true;
+  });
+  are_lengths_sent_ = false;
+  if (storage_.has_deferred_updates()) return;
+  for (const ConnectionId id : appending_client_ids_)
+    std::get<FlushReply>(clients_.at(id).appended_lengths).lengths.clear();
   appending_client_ids_.clear();
-  return [this, replies = std::move(replies), change_count = std::exchange(submitted_change_count_, change_count_)] {
-    if (change_count != change_count_) return false;
-    for (const auto& [id, reply] : replies) network_.send_reply(id, reply);
-    return true;
-  };
+  has_only_appends_ = true;
 }
 
 void Replica::send_flush_replies() {
@@ -160,7 +152,7 @@ void Replica::handle_message(ConnectionId connection_id, const FenceRequest& req
   Client& client = clients_[connection_id];
   client.sessions[request.session_id] = &stream;
   stream.writer = WriterSession{key, request.epoch, &client};
-  ++change_count_;  // The lengths of its earlier appends are noted for another connection.
+  has_only_appends_ = false;  // The lengths of its earlier appends are noted for another connection.
   acknowledge_flush(stream);
 }
 
@@ -192,7 +184,7 @@ void Replica::handle_message(ConnectionId connection_id, const RoundRequest& req
   if (request.part == RoundPart::kPartial && tick_ >= open_round_end_tick_) open_round_end_tick_ = tick_ + 2;
   if (request.part != RoundPart::kLast) return;
   open_round_end_tick_ = 0;
-  requested_write_ = LogWrite::kRoundEnd;
+  requested_write_ = LogWrite::kBlocking;
 }
 
 void Replica::append_batch(Stream& stream, const Append& append) {
@@ -219,7 +211,7 @@ void Replica::append_batch(Stream& stream, const Append& append) {
   save_stream(stream, true);
   if (append.needs_forwarding) forward_batch(stream, batch);
   if (state.is_bulk) return;
-  std::vector<FlushedLength>& lengths = stream.writer->client->appended_lengths;
+  std::vector<FlushedLength>& lengths = std::get<FlushReply>(stream.writer->client->appended_lengths).lengths;
   if (lengths.empty()) appending_client_ids_.push_back(stream.writer->key.first);
   lengths.push_back({append.session_id, epoch.number, state.get_length()});
 }
@@ -335,7 +327,7 @@ void Replica::copy_log(Stream& stream, const StreamState& source, const RecordBa
 }
 
 void Replica::save_stream(Stream& stream, bool is_append) {
-  if (!is_append && !stream.state.is_bulk) ++change_count_;
+  has_only_appends_ &= is_append || stream.state.is_bulk;
   storage_.save_stream(stream.stored);
   if (is_bug_planted("acknowledge_before_flush")) {
     stream.stored.flushed_fence = stream.state.fence_epoch;
@@ -345,7 +337,7 @@ void Replica::save_stream(Stream& stream, bool is_append) {
   }
 }
 
-void Replica::acknowledge_flush(Stream& stream, bool is_length_sent) {
+void Replica::acknowledge_flush(Stream& stream) {
   const StoredStream& stored = stream.stored;
   // Records that were copied after a higher fence get no vote: the new writer may have chosen a log without them.
   if (is_serving_ && stored.flushed_position.epoch == stored.flushed_fence) {
@@ -359,7 +351,7 @@ void Replica::acknowledge_flush(Stream& stream, bool is_length_sent) {
   }
   if (auto& writer = stream.writer; writer && writer->epoch == stored.flushed_fence) {
     if (!std::exchange(writer->is_fence_sent, true)) send_state(stream, writer->key, writer->epoch);
-    if (stream.vote.epoch == writer->epoch && !is_length_sent) {
+    if (stream.vote.epoch == writer->epoch && !are_lengths_sent_) {
       std::vector<FlushedLength>& lengths = std::get<FlushReply>(writer->client->flushes).lengths;
       if (lengths.empty()) flushed_client_ids_.push_back(writer->key.first);
       lengths.push_back({writer->key.second, writer->epoch.number, stream.vote.length});

@@ -78,8 +78,8 @@ class Replica {
 
   struct Client {
     boost::unordered_flat_map<SessionId, Stream*> sessions;
-    Reply flushes = FlushReply{};                 // Sent at the end of the batch.
-    std::vector<FlushedLength> appended_lengths;  // Of the appends that the next write to the log will hold.
+    Reply flushes = FlushReply{};           // Sent at the end of the batch.
+    Reply appended_lengths = FlushReply{};  // Of the appends that the next write to the log will hold.
   };
 
   struct WriterSession {
@@ -147,14 +147,13 @@ class Replica {
   void handle_message(ConnectionId connection_id, const ConfirmRequest& request);
   void append_batch(Stream& stream, const Append& append);
   void flush_changes();
-  Acknowledger take_appended_lengths();
   void send_flush_replies();
   static void close_session(Stream& stream, SessionKey key);
   void send_state(const Stream& stream, SessionKey key, Epoch requested_epoch, bool is_preempted = false);
   void raise_fence(Stream& stream, Epoch epoch, bool is_bulk);
   void copy_log(Stream& stream, const StreamState& source, const RecordBatch& batch);
   void save_stream(Stream& stream, bool is_append = false);
-  void acknowledge_flush(Stream& stream, bool is_length_sent = false);
+  void acknowledge_flush(Stream& stream);
   void drop_append(Stream& stream, std::uint64_t index);
   void request_resends();
   void mark_changed(Stream& stream, bool is_urgent);
@@ -216,8 +215,8 @@ class Replica {
   std::map<ConnectionId, Client> clients_;
   std::vector<ConnectionId> flushed_client_ids_;    // These have an unsent FlushReply.
   std::vector<ConnectionId> appending_client_ids_;  // These have appended_lengths.
-  std::uint64_t change_count_ = 0;            // Of changes to dependent streams or their writers, other than appends.
-  std::uint64_t submitted_change_count_ = 0;  // As of the last submission to the log.
+  bool has_only_appends_ = true;                    // The next write to the log holds no other change.
+  bool are_lengths_sent_ = false;                   // Of the write whose streams are being visited.
   std::map<ConnectionId, std::uint64_t> subscriber_incarnations_;
   std::array<Peer, kReplicaCount> peers_;
 

@@ -18,10 +18,9 @@ Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits, std::funct
       tasks_(tasks),
       limits_(limits),
       before_repair_(std::move(before_repair)),
-      log_(disk, tasks, limits.max_blocking_write_size,
-           [this](std::span<const FlushedState> states, bool is_acknowledged) {
-             for (const FlushedState& state : states) report_flush(state, is_acknowledged);
-           }) {
+      log_(disk, tasks, limits.max_blocking_write_size, [this](std::span<const FlushedState> states) {
+        for (const FlushedState& state : states) report_flush(state);
+      }) {
   DiskScanner scanner(PayloadCheck::kAll);
   scanner.scan_files(disk);
   damage_ = scanner.find_damage(disk);
@@ -94,7 +93,7 @@ void Storage::save_stream(StoredStream& stream) {
   if (stream.log.state.is_bulk && stream.log.get_tail_size() >= limits_.block_size) queue_segment(stream);
 }
 
-void Storage::flush_changes(LogWrite log_write, const AcknowledgerFactory& make_acknowledger) {
+void Storage::flush_changes(LogWrite log_write, const std::function<void()>& on_durable) {
   for (StoredStream* stream : dirty_streams_) {
     const StreamLog& log = stream->log;
     stream->is_dirty = false;
@@ -106,7 +105,7 @@ void Storage::flush_changes(LogWrite log_write, const AcknowledgerFactory& make_
     if (is_block_full || log.state.is_bulk) queue_segment(*stream);
   }
   dirty_streams_.clear();
-  log_.submit_updates(log_write, make_acknowledger);
+  log_.submit_updates(log_write, on_durable);
   const bool is_checkpoint_due = log_.get_written_size() >= limits_.log_file_size ||
                                  size_since_checkpoint_ >= kCheckpointSizeFactor * limits_.log_file_size;
   // The manifest must describe the end of its write, and the other log file is in use until that write completes.
@@ -121,14 +120,14 @@ void Storage::flush_changes(LogWrite log_write, const AcknowledgerFactory& make_
   }
 }
 
-void Storage::report_flush(const FlushedState& state, bool is_acknowledged) {
+void Storage::report_flush(const FlushedState& state) {
   StoredStream& stream = streams_[state.stream_index];
   LOMOND_CHECK(state.fence_epoch <= stream.log.state.fence_epoch,
                "stream {}: fence_epoch={} is below the flushed fence_epoch={}", stream.log.name,
                stream.log.state.fence_epoch.number, state.fence_epoch.number);
   stream.flushed_fence = state.fence_epoch;
   stream.flushed_position = state.position;
-  if (on_flush_) on_flush_(stream, is_acknowledged);
+  if (on_flush_) on_flush_(stream);
 }
 
 void Storage::queue_segment(StoredStream& stream) {

@@ -36,7 +36,7 @@ struct StoredStream {
 
 class Storage {
  public:
-  using FlushHandler = std::function<void(StoredStream&, bool is_acknowledged)>;
+  using FlushHandler = std::function<void(StoredStream&)>;
   using ReadHandler = std::function<void(const RecordBatch&)>;
 
   // Verifies every checksum, loads what precedes the first damage, and moves intact later updates to the salvage file.
@@ -51,8 +51,7 @@ class Storage {
   // Describes the damage that the constructor found.
   const std::optional<std::string>& get_damage() const { return damage_; }
   bool has_damaged_log() const { return has_damaged_log_; }
-  // `handler` is called when a stream's flushed_fence and flushed_position have been updated. is_acknowledged is
-  // the result of the submission's Acknowledger.
+  // `handler` is called when a stream's flushed_fence and flushed_position have been updated.
   void set_flush_handler(FlushHandler handler) { on_flush_ = std::move(handler); }
   std::deque<StoredStream>& get_streams() { return streams_; }
   StoredStream& add_stream(StreamLog log);
@@ -62,8 +61,10 @@ class Storage {
   static void write_batch(StoredStream& stream, const RecordBatch& batch);
   // Includes the stream in the next flush_changes.
   void save_stream(StoredStream& stream);
-  // Starts the writes that are due. A submission to the log holds all saved changes of dependent streams.
-  void flush_changes(LogWrite log_write = LogWrite::kBySize, const AcknowledgerFactory& make_acknowledger = {});
+  // Starts the writes that are due. If it blocks for a write to the log, all saved changes of dependent streams are
+  // then durable, and it calls the optional on_durable before the flush handler.
+  void flush_changes(LogWrite log_write = LogWrite::kBySize, const std::function<void()>& on_durable = {});
+  bool has_deferred_updates() const { return log_.has_added_updates(); }
   std::size_t get_block_size() const { return limits_.block_size; }
   bool is_backlog_full() const { return std::max(backlog_size_, log_.get_backlog_size()) >= limits_.max_backlog_size; }
 
@@ -90,7 +91,7 @@ class Storage {
   };
 
   void load_streams(const DiskScanner& scanner);
-  void report_flush(const FlushedState& state, bool is_acknowledged = false);
+  void report_flush(const FlushedState& state);
   void queue_segment(StoredStream& stream);
   Manifest queue_checkpoint();
   void start_segment_write();

@@ -23,8 +23,6 @@ class TaskRunner {
   virtual void start_task(TaskQueue queue, Task task) = 0;
   // Waits until every task has completed, including those that completions start.
   virtual void finish_tasks() = 0;
-  // Asks for a core on which the thread of kLogQueue polls for its tasks. Returns whether it has one now.
-  virtual bool request_log_core() { return false; }
 };
 
 }  // namespace lomond::journal

@@ -1,18 +1,16 @@
 // A TaskRunner with one thread per queue, whose completions run on an event loop.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <thread>
 
 #include "io/event_loop.h"
-#include "io/scheduler/task_table.h"
 #include "journal/storage/task_runner.h"
 
 namespace lomond::journal {
 
-class ThreadTaskRunner final : public TaskRunner, PolledSource {
+class ThreadTaskRunner final : public TaskRunner {
  public:
   // Calls on_completion after each completion.
   ThreadTaskRunner(EventLoop& loop, EventLoop::Callback on_completion);
@@ -21,18 +19,14 @@ class ThreadTaskRunner final : public TaskRunner, PolledSource {
 
   void start_task(TaskQueue queue, Task task) override;
   void finish_tasks() override;
-  bool request_log_core() override;
 
  private:
   struct Worker {
     std::deque<Task> tasks;
-    std::atomic<std::uint64_t> started_count = 0;  // Rises after the task is queued and the mutex is free.
     std::condition_variable task_condition;
     std::thread thread;
   };
 
-  bool prepare_sleep() override;
-  bool poll_events() override;
   void run_tasks(Worker& worker);
   // Returns no task when the runner stops.
   Task wait_for_task(Worker& worker);
@@ -41,9 +35,7 @@ class ThreadTaskRunner final : public TaskRunner, PolledSource {
 
   EventLoop& loop_;
   EventLoop::Callback on_completion_;
-  std::atomic<TaskSlot*> log_slot_ = nullptr;
-  std::atomic<bool> has_completions_ = false;
-  std::atomic<bool> is_loop_asleep_ = false;
+  std::shared_ptr<ThreadTaskRunner*> self_ = std::make_shared<ThreadTaskRunner*>(this);  // Posted callbacks outlive it.
   std::size_t incomplete_count_ = 0;
   std::mutex mutex_;  // Guards the members below.
   std::array<Worker, kTaskQueues.size()> workers_;

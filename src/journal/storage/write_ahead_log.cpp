@@ -16,31 +16,32 @@ constexpr std::size_t kMaxRoundWriteSize = 1 << 20;
 
 void WriteAheadLog::add_update(std::size_t stream_index, const StreamLog& log, std::uint64_t first_index) {
   append_logged_update(added_.updates, log, first_index);
-  added_states_.push_back({stream_index, log.state.fence_epoch, log.state.get_position()});
+  added_.states.push_back({stream_index, log.state.fence_epoch, log.state.get_position()});
 }
 
-void WriteAheadLog::submit_updates(LogWrite log_write, const AcknowledgerFactory& make_acknowledger) {
+void WriteAheadLog::submit_updates(LogWrite log_write, const std::function<void()>& on_durable) {
   const bool is_small = added_.updates.size() <= kMaxRoundWriteSize;
-  if (added_states_.empty() || (log_write == LogWrite::kDeferred && is_small)) return;
-  // While the log's thread writes a round, this one appends the parts of the next.
-  const bool may_block = log_write == LogWrite::kRoundEnd ? is_small && !tasks_.request_log_core()
-                                                          : added_.updates.size() <= max_blocking_write_size_;
-  const bool is_blocking = may_block && backlog_size_ == 0;
+  if (added_.states.empty() || (log_write == LogWrite::kDeferred && is_small)) return;
+  const bool is_blocking = backlog_size_ == 0 && (added_.updates.size() <= max_blocking_write_size_ ||
+                                                  (log_write == LogWrite::kBlocking && is_small));
   std::unique_lock lock(queue_mutex_);
-  const bool has_waiting_task = queued_.submission_count > 0;
+  const bool has_waiting_task = !queued_.states.empty();
   queue_updates();
   lock.unlock();
-  if (!is_blocking && !has_waiting_task) tasks_.start_task(kLogQueue, [this] { return write_queued_updates(); });
-  submissions_.push_back({std::exchange(added_states_, {}), make_acknowledger ? make_acknowledger() : nullptr});
-  added_states_.reserve(submissions_.back().states.size() * 3 / 2);
-  if (is_blocking) write_queued_updates()();
+  if (is_blocking) {
+    const TaskRunner::Completion report_flush = write_queued_updates();
+    if (on_durable) on_durable();
+    report_flush();
+  } else if (!has_waiting_task) {
+    tasks_.start_task(kLogQueue, [this] { return write_queued_updates(); });
+  }
 }
 
 // Requires queue_mutex_.
 void WriteAheadLog::queue_updates() {
   backlog_size_ += added_.updates.size();
   // The frame is built in place. A generation that has begun meanwhile may need a longer prefix.
-  if (std::exchange(queued_.generation, added_.generation) != added_.generation || queued_.submission_count == 0) {
+  if (std::exchange(queued_.generation, added_.generation) != added_.generation || queued_.states.empty()) {
     const Bytes updates(queued_.updates.end() - static_cast<std::ptrdiff_t>(queued_.update_size),
                         queued_.updates.end());
     queued_.updates.assign(sizeof(FrameHeader), 0);
@@ -49,8 +50,9 @@ void WriteAheadLog::queue_updates() {
   }
   queued_.update_size += added_.updates.size();
   append_bytes(queued_.updates, added_.updates);
-  ++queued_.submission_count;
+  queued_.states.insert(queued_.states.end(), added_.states.begin(), added_.states.end());
   added_.updates.clear();
+  added_.states.clear();
 }
 
 void WriteAheadLog::switch_file() {
@@ -62,7 +64,8 @@ TaskRunner::Completion WriteAheadLog::write_queued_updates() {
   std::unique_lock lock(queue_mutex_);
   if (queued_.generation != writing_.generation) offset_ = 0;
   std::swap(queued_, writing_);
-  queued_.update_size = queued_.submission_count = 0;
+  queued_.update_size = 0;
+  queued_.states.clear();
   lock.unlock();
 
   Bytes& frame = writing_.updates;
@@ -81,21 +84,12 @@ TaskRunner::Completion WriteAheadLog::write_queued_updates() {
   disk_.write_bytes(file, std::exchange(offset_, end_offset), frame);
   get_hop_histograms().add_sample(CommitHop::kFlush, get_monotonic_time() - start_time);
   ++write_count_;
-  return [this, end_offset, generation = writing_.generation, size = writing_.update_size,
-          submission_count = writing_.submission_count] {
+  return [this, end_offset, generation = writing_.generation, size = writing_.update_size, states = writing_.states] {
     LOMOND_CHECK(size <= backlog_size_, "log write size={} exceeds backlog_size={}", size, backlog_size_);
     backlog_size_ -= size;
     if (generation == added_.generation) written_size_ = end_offset;
-    complete_submissions(submission_count);
+    on_flush_(states);
   };
-}
-
-void WriteAheadLog::complete_submissions(std::size_t submission_count) {
-  for (; submission_count > 0; --submission_count) {
-    const Submission submission = std::move(submissions_.front());
-    submissions_.pop_front();
-    on_flush_(submission.states, submission.acknowledger && submission.acknowledger());
-  }
 }
 
 }  // namespace lomond::journal

@@ -1,7 +1,6 @@
 // Group commit for the updates of dependent streams. Updates that arrive during one write share the next.
 #pragma once
 
-#include <deque>
 #include <mutex>
 
 #include "base/counters.h"
@@ -19,19 +18,13 @@ struct FlushedState {
 
 enum class LogWrite : std::uint8_t {
   kBySize,    // An idle log writes a small submission before it returns, which saves two wake-ups.
-  kRoundEnd,  // The log's thread writes it if that polls. Otherwise an idle log writes even a large one before it
-              // returns.
+  kBlocking,  // It also writes a large one that way, because the client sends nothing urgent meanwhile.
   kDeferred,  // The updates wait for a later submission.
 };
 
-// Runs when a submission is durable, before its streams are visited. Returns whether it has acknowledged the updates.
-using Acknowledger = std::function<bool()>;
-// Called for each submission, before its write.
-using AcknowledgerFactory = std::function<Acknowledger()>;
-
 class WriteAheadLog {
  public:
-  using FlushHandler = std::function<void(std::span<const FlushedState>, bool is_acknowledged)>;
+  using FlushHandler = std::function<void(std::span<const FlushedState>)>;
 
   // Both log files must be empty by the first write. on_flush receives the updates in their order.
   WriteAheadLog(Disk& disk, TaskRunner& tasks, std::size_t max_blocking_write_size, FlushHandler on_flush)
@@ -39,11 +32,13 @@ class WriteAheadLog {
 
   // Adds the state of `log`, and its records from first_index on, to the next submission.
   void add_update(std::size_t stream_index, const StreamLog& log, std::uint64_t first_index);
-  // Writes the added updates, in the background unless `log_write` says otherwise.
-  void submit_updates(LogWrite log_write, const AcknowledgerFactory& make_acknowledger = {});
+  // Writes the added updates, in the background unless `log_write` says otherwise. A blocking write leaves every update
+  // durable, and then calls the optional on_durable before on_flush.
+  void submit_updates(LogWrite log_write, const std::function<void()>& on_durable = {});
   // Later submissions overwrite the other file.
   void switch_file();
 
+  bool has_added_updates() const { return !added_.states.empty(); }
   // Of the current file, as of the last completed write.
   std::uint64_t get_written_size() const { return written_size_; }
   // Submitted and not yet written.
@@ -54,25 +49,17 @@ class WriteAheadLog {
     std::uint64_t generation = 0;
     Bytes updates;  // Once queued, they follow the header and the generation of their frame.
     std::size_t update_size = 0;
-    std::size_t submission_count = 0;
-  };
-
-  struct Submission {
     std::vector<FlushedState> states;
-    Acknowledger acknowledger;
   };
 
   void queue_updates();
   TaskRunner::Completion write_queued_updates();
-  void complete_submissions(std::size_t submission_count);
 
   Disk& disk_;
   TaskRunner& tasks_;
   std::size_t max_blocking_write_size_;
   FlushHandler on_flush_;
   UpdateBatch added_;
-  std::vector<FlushedState> added_states_;
-  std::deque<Submission> submissions_;  // Those that are not reported yet.
   std::uint64_t written_size_ = 0;
   std::size_t backlog_size_ = 0;
 

@@ -140,10 +140,9 @@ TEST(RoundsTest, ReaderGetsTheLastRecordOfAnIdleWriterWithinTwoTicks) {
 TEST(RoundsTest, RoundsInPartsSurviveTheFailureOfEachReplica) {
   constexpr std::size_t kSessionCount = 80;
   constexpr std::uint64_t kSessionStepCount = 30;
-  for (int failed_index = 0; failed_index < 4 * kReplicaCount; ++failed_index) {
+  for (int failed_index = 0; failed_index < 2 * kReplicaCount; ++failed_index) {
     SCOPED_TRACE(failed_index);
     RelayScenario scenario;
-    for (ReplicaNode& replica : scenario.replicas) replica.has_log_core = failed_index >= 2 * kReplicaCount;
     SimulatedRouter router{{&scenario.clients.back()}};
     CheckedRelay relay(scenario.simulator, router);
     for (std::size_t index = 0; index < kSessionCount; ++index) {
@@ -152,7 +151,7 @@ TEST(RoundsTest, RoundsInPartsSurviveTheFailureOfEachReplica) {
     }
     scenario.measure_wait([&] { return scenario.oracles.back().get_length() >= kSessionStepCount / 4; });
     ReplicaNode& replica = scenario.replicas[failed_index % kReplicaCount];
-    if (failed_index / kReplicaCount % 2 == 0) {
+    if (failed_index < kReplicaCount) {
       replica.crash();
     } else {
       replica.paused_until = scenario.simulator.get_time() + 3600 * kSecond;

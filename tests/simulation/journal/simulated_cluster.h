@@ -123,7 +123,6 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
                        .writeback_size = 250};
   Duration max_disk_delay = kMillisecond;
   Timestamp disk_stalled_until = 0;  // No task runs until then.
-  bool has_log_core = false;
   std::optional<int> colocated_peer_index;
   FileLoss file_loss;
   std::size_t gossip_count = 0;
@@ -143,7 +142,6 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
   bool is_colocated(int peer_index) const override { return peer_index == colocated_peer_index; }
   void start_task(TaskQueue queue, Task task) override;
   void finish_tasks() override;
-  bool request_log_core() override { return has_log_core; }
 
   void run_guarded(const std::function<void()>& step);
   void deliver_event(const std::function<void()>& step);

@@ -43,21 +43,13 @@ class ReplicaDeathTest : public testing::Test, ReplicaNetwork, TaskRunner {
     completion();
   }
 
-  void send_reply(ConnectionId connection_id, const Reply& reply) override {
-    const auto* flushes = std::get_if<FlushReply>(&reply);
-    if (flushes != nullptr) acknowledgements_.emplace_back(connection_id, flushes->lengths.back().length);
-  }
-  bool request_log_core() override { return has_log_core_; }
+  void send_reply(ConnectionId, const Reply&) override {}
   void send_to_peer(int, const Request&) override {}
   void start_task(TaskQueue, Task task) override { tasks_.push_back(std::move(task)); }
   void finish_tasks() override {
     for (const Task& task : std::exchange(tasks_, {})) task()();
   }
 
-  using Acknowledgements = std::vector<std::pair<ConnectionId, std::uint64_t>>;
-
-  bool has_log_core_ = false;
-  Acknowledgements acknowledgements_;
   RecordBuffer records_;
   std::vector<Task> tasks_;
   SimulatedDisk disk_{0};
@@ -93,30 +85,6 @@ TEST_F(ReplicaRoundTest, DeferrableRoundWaitsOnlyForAnOpenOne) {
   send_request(RoundRequest{{{kSessionId, 2, get_records(4, 5)}}, RoundPart::kDeferrable});
   finish_tasks();
   EXPECT_EQ(get_stream().flushed_position.length, 5);
-}
-
-TEST_F(ReplicaRoundTest, LogThreadAcknowledgesItsRoundOnceAndNoPartOfTheNext) {
-  has_log_core_ = true;
-  replica_.finish_batch();
-  acknowledgements_.clear();
-  records_.append_record(to_bytes("fifth"));
-  send_request(RoundRequest{{{kSessionId, 2, get_records(3, 4)}}, RoundPart::kLast});
-  send_request(RoundRequest{{{kSessionId, 2, get_records(4, 5)}}, RoundPart::kPartial});
-  EXPECT_TRUE(acknowledgements_.empty());
-  finish_tasks();
-  replica_.finish_batch();
-  EXPECT_EQ(acknowledgements_, (Acknowledgements{{kConnectionId, 4}}));
-}
-
-TEST_F(ReplicaRoundTest, WriterThatReconnectsDuringAWriteGetsItsAcknowledgement) {
-  has_log_core_ = true;
-  send_request(RoundRequest{{{kSessionId, 2, get_records(3, 4)}}, RoundPart::kLast});
-  replica_.handle_request(kConnectionId + 1, FenceRequest{kSessionId, "a", false, kEpoch});
-  replica_.finish_batch();
-  acknowledgements_.clear();
-  finish_tasks();
-  replica_.finish_batch();
-  EXPECT_EQ(acknowledgements_, (Acknowledgements{{kConnectionId + 1, 4}}));
 }
 
 TEST_F(ReplicaRoundTest, AbandonedRoundIsFlushedAfterTwoTicks) {

@@ -137,14 +137,5 @@ TEST(CorePolicyTest, KeepsTheFirstCoreForCommitsThatStartLast) {
   EXPECT_EQ(machine.policy.get_cores(Stage::kCommit).at(0), machine.cores.front());
 }
 
-TEST(CorePolicyTest, GivesLogThreadsTheDiskCoreOnlyIfTheOthersCanSpareIt) {
-  std::vector<ThreadLoad> threads{{7, 0.5}, {7, 0.3}, {7, 0.3}, {8, 0.1, true}, {9, 0.1, true}};
-  EXPECT_FALSE(place_threads(threads, {7, 8, 9}));
-  EXPECT_TRUE(place_threads(threads, {7, 8, 9, 10}));
-  for (const ThreadLoad& thread : threads) EXPECT_EQ(thread.core == 7, thread.needs_disk_core);
-  threads.back().load = 0.9;
-  EXPECT_FALSE(place_threads(threads, {7, 8, 9, 10}));
-}
-
 }  // namespace
 }  // namespace lomond

@@ -55,7 +55,7 @@ class FileDiskTest : public testing::Test {
     disk.open_for_writing(false);
     EventLoop loop;
     ThreadTaskRunner tasks(loop, [] {});
-    WriteAheadLog log(disk, tasks, SIZE_MAX, [](auto, bool) {});
+    WriteAheadLog log(disk, tasks, SIZE_MAX, [](auto) {});
     for (int count = 0; count < 3; ++count) {
       log.add_update(0, StreamLog("a"), 0);
       log.submit_updates(LogWrite::kBySize);
