@@ -93,7 +93,7 @@ bool VenueClient::begin_prediction() {
   session_->add_entry(*prediction);
   speculation_.start_prediction(mode, std::move(*prediction), session_->get_orders());
   set_request(0, {}, true);
-  save_local_reports();
+  is_local_venue_behind_ = true;
   return true;
 }
 
@@ -123,10 +123,19 @@ void VenueClient::set_request(Timestamp watermark, ForecastLimits forecast_limit
   }
 }
 
+// Matching a prediction twice would save only one wait for the gateway, so the local venue skips it. It continues from
+// the next checkpoint that no prediction follows.
 void VenueClient::save_local_reports() {
-  if (local_venue_ == nullptr) return;
+  is_local_venue_behind_ |= is_predicting();
+  if (local_venue_ == nullptr || is_predicting()) return;
+  ExchangeRequest request = *step_.request;
+  if (is_local_venue_behind_ && request.checkpoint == nullptr) {
+    if (!is_at_checkpoint_) return;
+    request.checkpoint = &log_.get_checkpoint();
+  }
+  is_local_venue_behind_ = false;
   try {
-    const ExchangeReply* local_reply = local_venue_->exchange_orders(*step_.request);
+    const ExchangeReply* local_reply = local_venue_->exchange_orders(request);
     if (local_reply == nullptr) {
       local_venue_ = nullptr;
       return;
@@ -149,6 +158,7 @@ void VenueClient::handle_lost_session(const ExchangeRequest& request) {
 }
 
 void VenueClient::handle_reply(const ExchangeReply& reply) {
+  is_at_checkpoint_ = false;
   while (log_.has_unstamped_order()) {
     session_->add_entry(ArrivalStamp{reply.watermark});
     log_.stamp_next_order(reply.watermark);
@@ -204,6 +214,7 @@ void VenueClient::handle_commit() {
   }
   log_.set_checkpoint(std::move(checkpoint));
   uncommitted_checkpoint_.reset();
+  is_at_checkpoint_ = true;
   // The previous checkpoint's slice may be released only when no recovery can return to it.
   retain_slices(log_.get_checkpoint().slice_index);
 }

@@ -80,6 +80,8 @@ class VenueClient : public SessionDriver {
 
   VenueLink& link_;
   VenueLink* local_venue_ = nullptr;
+  bool is_local_venue_behind_ = false;
+  bool is_at_checkpoint_ = false;  // No exchange has followed the last one.
   std::unique_ptr<PredictionReader> prediction_reader_;
   SessionStep step_;
   ForecastPolicy forecast_policy_;

@@ -131,6 +131,27 @@ class Simulation {
     });
   }
 
+  // Returns the watermarks of the gateway's requests, and of those that the local venue has answered before.
+  std::array<std::vector<Timestamp>, 2> list_live_watermarks(PredictionDefect defect) {
+    struct RecordingVenue final : VenueLink {
+      RecordingVenue(const SessionConfig& config, SliceSource& slices) : venue(config, slices) {}
+      const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
+        watermarks.push_back(request.has_prediction() ? kNever : request.watermark);
+        return venue.exchange_orders(request);
+      }
+      LocalVenue venue;
+      std::vector<Timestamp> watermarks;  // kNever for a prediction.
+    };
+    JournalSliceSource slices(store_, ReadMode::kCommitted, config_.strategy.symbols, true);
+    RecordingVenue gateway(config_, slices);
+    RecordingVenue local_venue(config_, slices);
+    OrderLoop loop(config_, gateway);
+    loop.set_local_venue(local_venue);
+    loop.set_prediction_reader(std::make_unique<PredictionReader>(config_, slices, predict_orders(defect)));
+    run_session(make_setup("recorded"), store_, slices, loop, monitor_);
+    return {gateway.watermarks, local_venue.watermarks};
+  }
+
   SessionEnd run_with_wrong_forecasts() {
     JournalSliceSource slices(store_, ReadMode::kCommitted, config_.strategy.symbols, true);
     WrongForecastVenue venue(config_, slices);
@@ -389,6 +410,20 @@ TEST(SessionSimulation, PredictedOrdersChangeNoInputOrOutput) {
     fmt::print("{}: {}\n", branch, get_counter(branch).load());
     EXPECT_GT(get_counter(branch), 0U);
   }
+}
+
+TEST(SessionSimulation, LocalVenueSkipsPredictionsAndContinuesAfterTheLast) {
+  int resumption_count = 0;
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    Simulation simulation(seed);
+    simulation.run_reference();
+    const std::uint64_t misprediction_count = get_counter("mispredicted_replies");
+    const auto [watermarks, local_watermarks] = simulation.list_live_watermarks(PredictionDefect::kTruncated);
+    EXPECT_EQ(std::ranges::count(local_watermarks, kNever), 0);
+    EXPECT_EQ(get_counter("mispredicted_replies"), misprediction_count);
+    if (std::ranges::count(watermarks, kNever) > 0 && local_watermarks.back() == watermarks.back()) ++resumption_count;
+  }
+  EXPECT_GT(resumption_count, 0);
 }
 
 TEST(SessionSimulation, VenueReleasesAPredictedReportOnlyForTheEqualOrder) {
