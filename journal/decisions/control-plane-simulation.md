@@ -24,7 +24,7 @@ Nodes are stand-ins with quorums, fences and recovery from both peers. They find
 | The launcher's heartbeats did not share packets | See [relays](control-relays.md) |
 | A run that was interrupted between the commit of a rebuild and its first directories resumed without the rebuild: 1 of 6,000 seeds | The first configuration treats two unrecovered replicas of a group as a rebuild |
 
-A schedule with 6 to 12 machines takes about 40 ms. 1,000 machines that lose a tenth, the controller and the launcher take 5 to 11 s on a loaded machine, and 0.6 GB.
+Each schedule also draws the heartbeat interval, from 200 to 650 ms, and the tick, from 25 to 200 ms. A schedule with 6 to 12 machines takes about 40 ms. 1,000 machines that lose a tenth, the controller and the launcher take 5 to 11 s on a loaded machine, and 0.6 GB.
 
 Three kinds of report were the checker's own errors: a launch without some disks may recompute what the other side of a partition has committed, also if only the next launch notices; and a command that asks for `--abandon-disk` is no failure.
 
@@ -41,4 +41,4 @@ Three kinds of report were the checker's own errors: a launch without some disks
 
 - Two launchers at once, several runs on one machine, wiped disks, readers and tasks.
 - The supervisor's restarts, and the launcher's output directory, which is real.
-- Messages cost no CPU time or bandwidth. The heartbeat and tick intervals are constants that the simulation does not vary.
+- Messages cost no CPU time or bandwidth.

@@ -81,11 +81,12 @@ void JoinedLaunch::send_progress() {
     watcher.has_final_progress = progress.has_stopped;
     const bool has_news = progress.configuration || progress.has_stopped || !progress.nodes.empty() ||
                           !progress.notes.empty() || !progress.counters.empty() || !progress.sessions.empty();
-    if (!has_news && now - watcher.send_time < kControlHeartbeatInterval) continue;
+    if (!has_news && now - watcher.send_time < plan_.setup.settings.heartbeat_interval) continue;
     watcher.send_time = now;
     agent_.listener.send_frame(channel_id, encode_agent_reply(progress));
   }
-  progress_timer_.schedule_once(has_watcher ? plan_.setup.get_progress_interval() : kControlHeartbeatInterval);
+  progress_timer_.schedule_once(has_watcher ? plan_.setup.get_progress_interval()
+                                            : plan_.setup.settings.heartbeat_interval);
 }
 
 }  // namespace lomond

@@ -61,13 +61,13 @@ void PeerTransport::handle_request(ChannelId channel_id, const PeerRequest& requ
 
 // It is so by the time of the next heartbeat.
 bool PeerTransport::is_overdue(MachineIndex machine) {
-  return links_[machine].first_unanswered_time < get_monotonic_time() - kControlHeartbeatInterval / 2;
+  return links_[machine].first_unanswered_time < get_monotonic_time() - plan_.setup.settings.heartbeat_interval / 2;
 }
 
 // More late machines are no broken links but an overload or an outage, which forwarding would spread to the voters.
 bool PeerTransport::reserve_forwarding() {
   if (const Timestamp now = get_monotonic_time(); now >= forwarding_reset_time_) {
-    forwarding_reset_time_ = now + kControlHeartbeatInterval;
+    forwarding_reset_time_ = now + plan_.setup.settings.heartbeat_interval;
     forwarded_count_ = 0;
   }
   return ++forwarded_count_ <= kMaxForwardedCount;

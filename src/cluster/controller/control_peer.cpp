@@ -6,7 +6,7 @@
 namespace lomond {
 namespace {
 // Between the candidacies of two voters. It covers a connection's handshake and an election.
-constexpr Duration kCandidacyOffset = 2 * kControlTickInterval;
+Duration get_candidacy_offset(const LaunchSetup& setup) { return 2 * setup.settings.tick_interval; }
 // Planning costs time in proportion to the machines, each of which may send news at once.
 constexpr Duration kPlanIntervalPerMachine = 20 * kMicrosecond;
 constexpr std::size_t kMaxConfigurationSize = 64 << 20;
@@ -58,14 +58,14 @@ void ControlPeer::advance_time(Duration elapsed) {
   };
   while (leadership_ && (leadership_->next_heartbeat_time <= now_ || is_within_block())) {
     const MachineIndex machine = leadership_->next_machine++ % committed_.machines.size();
-    leadership_->next_heartbeat_time += kControlHeartbeatInterval / std::ssize(committed_.machines);
+    leadership_->next_heartbeat_time += setup_.settings.heartbeat_interval / std::ssize(committed_.machines);
     send_heartbeat(machine);
     if (leadership_->proposal && !leadership_->acceptors.contains(machine) &&
         list_all_voters(leadership_->proposal->configuration).contains(machine))
       environment_.send_message(machine, *leadership_->proposal);
   }
   if (now_ < next_tick_time_) return;
-  next_tick_time_ = now_ + kControlTickInterval;
+  next_tick_time_ = now_ + setup_.settings.tick_interval;
   if (leadership_) return check_leadership();
   check_controller();
 }
@@ -80,7 +80,7 @@ Duration ControlPeer::get_timer_delay() const {
 
 // While a voter hears its controller, it ignores the other candidates, so that one bad link starts no election.
 void ControlPeer::handle_request(MachineIndex sender, const VoteRequest& request) {
-  const Duration lease = setup_.timeouts.get_suspicion_timeout() - kControlHeartbeatInterval;
+  const Duration lease = setup_.timeouts.get_suspicion_timeout() - setup_.settings.heartbeat_interval;
   if (!is_admitted() || (sender != get_controller() && get_controller_silence() < lease)) return;
   if (request.term > promised_) {
     promised_ = request.term;
@@ -209,14 +209,15 @@ void ControlPeer::check_controller() {
     return;
   std::erase(successors, get_controller());
   const std::ptrdiff_t rank = std::ranges::find(successors, machine_) - successors.begin();
-  if (get_controller_silence() >= setup_.timeouts.get_suspicion_timeout() + rank * kCandidacyOffset) start_candidacy();
+  if (get_controller_silence() >= setup_.timeouts.get_suspicion_timeout() + rank * get_candidacy_offset(setup_))
+    start_candidacy();
 }
 
 void ControlPeer::start_candidacy() {
   leadership_.reset();
   max_term_number_ = std::max(max_term_number_, promised_.number) + 1;
   candidacy_ = Candidacy{{max_term_number_, machine_}};
-  next_candidacy_time_ = now_ + kCandidacyOffset * std::ssize(committed_.voters);
+  next_candidacy_time_ = now_ + get_candidacy_offset(setup_) * std::ssize(committed_.voters);
   count_votes();
 }
 
@@ -249,7 +250,7 @@ void ControlPeer::count_votes() {
   leadership_.emplace(Leadership{.term = term, .controller = {setup_, now_, tape_time_}, .next_heartbeat_time = now_});
   if (get_controller() != machine_ && get_controller() < setup_.machines.size()) {
     // The limit leaves a machine that has returned the time to answer.
-    const Duration max_silence = setup_.timeouts.get_suspicion_timeout() - kCandidacyOffset;
+    const Duration max_silence = setup_.timeouts.get_suspicion_timeout() - get_candidacy_offset(setup_);
     leadership_->controller.set_last_contact(get_controller(), std::max(contact_time_, now_ - max_silence));
     ++configuration.counters.controller_changes;
   }

@@ -14,7 +14,7 @@ void add_ports(ConfigurationDraft& draft) {
     if (node.ports || node.machine == kNoMachine || find_machine_without_placement(draft, index)) continue;
     if (draft.get_health(index).assignment != 0) {
       bound_nodes.push_back(index);
-    } else if (draft.view.get_silence(node.machine) < 2 * kControlHeartbeatInterval) {
+    } else if (draft.view.get_silence(node.machine) < draft.view.max_report_age) {
       return;
     }
   }
@@ -53,7 +53,9 @@ void detect_end(ConfigurationDraft& draft) {
 }  // namespace
 
 Controller::Controller(const LaunchSetup& setup, Timestamp now, Timestamp tape_time)
-    : setup_(setup), view_{now, std::vector(setup.machines.size(), MachineView{.report_time = now}), tape_time} {}
+    : setup_(setup), view_{now, std::vector(setup.machines.size(), MachineView{.report_time = now}), tape_time} {
+  view_.max_report_age = 2 * setup.settings.heartbeat_interval;
+}
 
 bool Controller::handle_report(MachineIndex machine, const MachineReport& report, Timestamp now) {
   const MachineHealth& health = report.health;
@@ -62,7 +64,7 @@ bool Controller::handle_report(MachineIndex machine, const MachineReport& report
                         health.is_stop_requested || health.is_leaving != view.health.is_leaving ||
                         health.membership_change;
   const Duration silence = now - std::exchange(view.report_time, now);
-  if (silence >= 2 * kControlHeartbeatInterval)
+  if (silence >= view_.max_report_age)
     view.link_recovery_time = now + std::min(silence, setup_.timeouts.get_loss_timeout()) + kSecond;
   view.incarnation = report.incarnation;
   view.version = report.version;

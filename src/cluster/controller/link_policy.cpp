@@ -88,7 +88,7 @@ void LinkPolicy::avoid_broken_links(ConfigurationDraft& draft) {
     if (blocks_stateless_node(draft, links, link)) max_duration = std::max(max_duration, duration);
   }
   // After one heartbeat interval, every machine that the same fault affects has reported it.
-  if (max_duration >= kControlHeartbeatInterval) {
+  if (max_duration >= draft.setup.settings.heartbeat_interval) {
     ConfigurationDraft trial = draft;
     std::size_t exclusion_count = 0;
     const auto is_acceptable = [&] {

@@ -40,7 +40,8 @@ bool is_bound_by_commits(const MachineHealth& health) {
 
 void PacePolicy::update_pace(const LaunchSetup& setup, const Configuration& configuration, ClusterView& view) {
   // Multicast and the wall clock keep all hosts together, and their packets do not wait.
-  if (!setup.has_virtual_clock || setup.has_multicast_feed || view.now - update_time_ < kControlHeartbeatInterval)
+  if (!setup.has_virtual_clock || setup.has_multicast_feed ||
+      view.now - update_time_ < setup.settings.heartbeat_interval)
     return;
   const auto interval = static_cast<double>(view.now - std::exchange(update_time_, view.now));
   std::optional<double> slowest;

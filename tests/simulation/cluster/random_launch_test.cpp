@@ -79,7 +79,9 @@ bool has_lost_voters(const SimulatedLaunch& launch) {
 void draw_settings(SimulatedLaunch& launch) {
   Random& random = launch.random;
   launch.setup.timeouts.failure = std::array{1, 3, 3, 5}[random.draw_below(4)] * kSecond;
-  launch.setup.settings = {.min_slow_duration = static_cast<Duration>(random.draw_below(10 * kSecond)),
+  launch.setup.settings = {.heartbeat_interval = static_cast<Duration>(200 + random.draw_below(450)) * kMillisecond,
+                           .tick_interval = static_cast<Duration>(25 + random.draw_below(175)) * kMillisecond,
+                           .min_slow_duration = static_cast<Duration>(random.draw_below(10 * kSecond)),
                            .min_slowdown = 1 + 4 * random.draw_fraction(),
                            .machines_per_slow_machine = 1 + random.draw_below(16),
                            .min_critical_share = random.draw_fraction(),

@@ -27,10 +27,11 @@ struct ClusterView {
   Timestamp tape_time = 0;      // The latest that a machine or an earlier controller has reported.
   double slowest_position = 0;  // Of the machines that answer, or 0 if none has one.
   double ahead_position = 0;    // See PacePolicy.
+  Duration max_report_age = 2 * kControlHeartbeatInterval;  // Of a machine that counts as responsive.
 
   Duration get_silence(MachineIndex machine) const { return now - machines[machine].report_time; }
   bool is_responsive(MachineIndex machine) const {
-    return machines[machine].incarnation != 0 && get_silence(machine) < 2 * kControlHeartbeatInterval;
+    return machines[machine].incarnation != 0 && get_silence(machine) < max_report_age;
   }
 };
 

@@ -42,6 +42,11 @@ struct ControlTimeouts {
 // The thresholds of the policies, and the timing of launchers and agents. The simulation draws other values, so that no
 // promise depends on these.
 struct ControlSettings {
+  // Twice this must stay below the suspicion timeout.
+  Duration heartbeat_interval = kControlHeartbeatInterval;
+  // At most kMaxClockStep.
+  Duration tick_interval = kControlTickInterval;
+
   // A machine must be slow for this long. It exceeds a burst of the feed and the start of a host's workers.
   Duration min_slow_duration = 5 * kSecond;
   // Between healthy virtual machines, which differ by a factor of two, and a machine that is five times slower.

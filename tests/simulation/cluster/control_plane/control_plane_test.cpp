@@ -43,6 +43,8 @@ ControlSettings draw_control_settings(Random& random) {
   settings.machines_per_relay = 2 + random.draw_below(8);
   settings.max_hosts_per_split = 1 + random.draw_below(8);
   settings.max_immediate_exclusion_count = random.draw_below(4);
+  settings.heartbeat_interval = static_cast<Duration>(200 + random.draw_below(450)) * kMillisecond;
+  settings.tick_interval = static_cast<Duration>(25 + random.draw_below(175)) * kMillisecond;
   return settings;
 }
 
