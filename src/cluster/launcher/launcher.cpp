@@ -165,6 +165,7 @@ class Launcher {
     for (const NodeProgress& node : progress.nodes) {
       const NodeHealth& health = node.health;
       if (health.has_failed() && health.index < std::min(count_replicas(setup_), configuration_.nodes.size()) &&
+          health.assignment == configuration_.nodes[health.index].number &&
           !tracker_.get_node(health.index).health.has_failed())
         log_error("{} has failed, and its group continues with two replicas: {}", setup_.topology[health.index].name,
                   health.failure);
