@@ -43,6 +43,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [tape-generator](decisions/tape-generator.md) | How is a tape generated in parallel? | Schedule first | 340 ns per message |
 | [feed-at-scale](decisions/feed-at-scale.md) | What lets hosts be a day apart, on 1,000 machines? | Groups of 128, and manifests along a tree | A leader holds 80 MB instead of 280 |
 | [sequencer-and-wide-strategies](decisions/sequencer-and-wide-strategies.md) | What limits a night without commits? | Replicas forward the feed, and a wide strategy gets four machines | 68 MB sent instead of 199 |
+| [feed-cost](decisions/feed-cost.md) | Why does a night forward 42 copies of the feed, and what do its books cost? | The placement sets the bytes. Hosts build the index only where a session matches | A third off a light session's live host |
 | [packed-feed](decisions/packed-feed.md) | How few bytes can a message take? | Bit-packed deltas, and orders named by their age | 6.7 instead of 8.6 |
 | [feed-by-instrument](decisions/feed-by-instrument.md) | What must a machine receive? | Only its instruments' sections | 42% fewer forwarded bytes |
 | [independent-hosts](decisions/independent-hosts.md) | Must hosts wait for each other? | Not with unicast | Half of the machines end at 21 s instead of 45 |

@@ -1,0 +1,92 @@
+# What the feed costs, and the least that it could
+
+## Problem
+
+The full night on 499 one-core machines forwarded 224 GB, which is 42 copies of the feed. Its hosts used 16,300 CPU seconds, its gateways 4,600 and its publishers 3,200. A successor repeated the whole day at the
+price of a writer. The tape took 130 s on 8 cores.
+
+**The questions for separate machines:** what do the changes below save where caches are cold and a tunnel carries the bytes? What limits the sequencer once it has all its cores?
+
+## Where the bytes go
+
+No defect causes them. These are copies of the tape, computed from the generator's shares and the strategies of seed 8103.
+
+| Reader | Copies |
+|---|---|
+| The 300 subscriptions, for one path | 16.6, of which quoters and cancellers have 3.6 |
+| Both paths, since nearly every session has a machine of its own | Up to 33 |
+| The leaders of four groups, and the engines | 4 |
+| 880 moves, and replays that had lost their `sim` host's pace | The remainder, at least 5 |
+
+The least for this placement is thus about 180 GB. Only the placement can halve it. The 180 strategies that are no quoters or cancellers have 13 of the 16.6 copies, and a fifth of the steps:
+
+| Those 180 share hosts, each with up to 60% of the tape and this many steps | Hosts for a path | Their copies | All copies, for both paths |
+|---|---|---|---|
+| Each alone | 180 | 13.0 | 33.2 |
+| 200,000 | 41 | 6.6 | 20.4 |
+| 400,000 | 21 | 5.1 | 17.4 |
+
+Book building would fall in the same ratio, and their rounds would be shared. But a first run does not know which strategies those are, and two busy sessions on one machine cost the night more than any bytes.
+
+## Where the CPU time goes
+
+Each path receives 13 G messages. The counters of that night give about half of the hosts' time to books, at 190 ns per message. Most of the rest is the relay, at about 130 us for each of 61 M rounds.
+A subscribed message was built into a book with its index three and a half times: by the live host, the gateway, the `sim` host and, for 55% of the slices, the `replay` host. Its decoding takes 28 ns, its event 60 and the index 55 more.
+Even a feed without any cost would leave 36,000 of the 51,400 CPU seconds, because replicas, relays and workers take those.
+
+## Books
+
+One process took 8, 30 or 160 instruments, drawn as the night's strategies draw them, from a tape with 80 M messages and 2 M live orders. It evicted the caches before each slice of 524,288 messages. A cell is the sum of each slice's least time
+in three or four passes, in ns per message. The variants of a row ran side by side on a loaded machine, where equal code differs by 8%.
+
+| Variant | Instruments | Books only | Events | Events and index |
+|---|---|---|---|---|
+| Before; **a small table for recent orders** (854a994a) | 8 | 54; 43 | 61; 52 | 117; 112 |
+| | 30 | 66; 55 | 82; 64 | 149; 135 |
+| | 160 | 64; 51 | 75; 61 | 133; 109 |
+| Before; that, with an index that copies the unchanged orders in one call (abd8a2a5, removed in 10992fce) | 8 | | | 124; 135 |
+| | 160 | | | 127; 147 |
+
+Nine in ten messages concern an order that is less than a second old, while 99% of a busy book rests. Every add missed the cache in a table sized for the resting orders, and every message paid for three stages of prefetching.
+
+**Wrong guess:** that the index is slow because four passes visit every resting order. The rejected design had only a `memcpy` for them, and numbered each order's changes as they happened. Those passes had also loaded the links, and its
+scattered stores to cold memory cost more. Non-temporal stores, loading the links first and huge pages each recovered at most a tenth.
+
+| Tried, not committed | Gain |
+|---|---|
+| `-march=x86-64-v3` | 2 ns in decoding, and none in the index |
+| A loop of its own for a run of one instrument's messages in the first pass | 3 ns |
+| In the copy: no store to an unchanged link; vector and non-temporal stores | Within the noise |
+| Filling or prefetching the changes before their sort | Within the noise. Omitting that sort would save 18 ns |
+
+## Fewer indexes
+
+| Case | Decision |
+|---|---|
+| A follower or a restarted session, below its stream's end | No index. The host finds that end by a binary search, and reads the last venue checkpoint and mark |
+| The controller passes the position instead | Not built. It is a second old, and a restart on the same machine has none |
+| A worker switches its host over once it has caught up | Not built. The handover would wait for a further window of slices, for ever if the writer is stalled |
+| A restarted replay, below its audits' checkpoints | No index |
+| A `live` session with over 2,000 messages per step | No local venue, and so no index. It waits about 50 us longer per step. The decision is final for that process |
+| The gateway indexes only slices with a request | Not built. The queues must be kept anyway, so it would save about 200 CPU seconds a night |
+| `sim` is ahead, and about to leave its `replay` host behind | It waits. Its verdict needs that host anyway, and the second set of books was also a second fetch |
+
+A host's guess can be wrong, as when the journal loses records or a worker restarts. The worker then builds that slice privately, so a guess costs only time.
+
+One strategy without `on_save` on 60 instruments, with 17 M of 80 M messages, ran on one machine with and without a kill of its three hosts at 80%. CPU seconds of three alternating runs, which include the first touch of each new ring:
+
+| | e8846b8c | With the changes |
+|---|---|---|
+| Live host, without the kills | 3.7, 3.6, 3.6 | 2.3, 2.4, 2.5 |
+| `sim` host | 3.7, 3.4, 3.5 | 3.1, 3.2, 3.3 |
+| The kills add, in the live host | 2.4, 3.9, 2.4 | 1.7, 1.5, 2.0 |
+| In the `sim` host | 2.6, 3.9, 2.2 | 2.1, 1.7, 2.2 |
+
+That run has one live host, so both builds took the passed slices from the journal. On a cluster, a follower that was ahead of the slowest host had received them as packets.
+
+## Not built
+
+- Gathering the light sessions on few machines once their steps are known, which is after about 15 s. It needs a successor host for many sessions from many sources.
+- An image that refers to its predecessor's resting orders. It would have 110 bytes per message instead of 250, but no longer be one block.
+- Codes for times and references that fit each section. They would save 6% of a generated tape's bytes, by calculation, and need a new format.
+- The coordinator keeps an idle connection to each live host, and an engine to each gateway that has used it. Both follow the strategies and not the machines. The coordinator used 16 CPU seconds in the full night.
