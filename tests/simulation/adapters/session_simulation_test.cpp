@@ -131,8 +131,14 @@ class Simulation {
     });
   }
 
-  // Returns the watermarks of the gateway's requests, and of those that the local venue has answered before.
-  std::array<std::vector<Timestamp>, 2> list_live_watermarks(PredictionDefect defect) {
+  // Predicts only the first slice. Returns the watermarks of the gateway's requests, and of the local venue's.
+  std::array<std::vector<Timestamp>, 2> list_live_watermarks() {
+    struct EndingSource final : PredictionSource {
+      explicit EndingSource(std::unique_ptr<PredictionSource> whole_source) : source(std::move(whole_source)) {}
+      bool should_predict(SliceIndex index) override { return index == 0; }
+      std::optional<ByteSpan> read_block() override { return source->read_block(); }
+      std::unique_ptr<PredictionSource> source;
+    };
     struct RecordingVenue final : VenueLink {
       RecordingVenue(const SessionConfig& config, SliceSource& slices) : venue(config, slices) {}
       const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
@@ -147,7 +153,8 @@ class Simulation {
     RecordingVenue local_venue(config_, slices);
     OrderLoop loop(config_, gateway);
     loop.set_local_venue(local_venue);
-    loop.set_prediction_reader(std::make_unique<PredictionReader>(config_, slices, predict_orders(defect)));
+    loop.set_prediction_reader(std::make_unique<PredictionReader>(
+        config_, slices, std::make_unique<EndingSource>(predict_orders(PredictionDefect::kNone))));
     run_session(make_setup("recorded"), store_, slices, loop, monitor_);
     return {gateway.watermarks, local_venue.watermarks};
   }
@@ -418,10 +425,11 @@ TEST(SessionSimulation, LocalVenueSkipsPredictionsAndContinuesAfterTheLast) {
     Simulation simulation(seed);
     simulation.run_reference();
     const std::uint64_t misprediction_count = get_counter("mispredicted_replies");
-    const auto [watermarks, local_watermarks] = simulation.list_live_watermarks(PredictionDefect::kTruncated);
+    const auto [watermarks, local_watermarks] = simulation.list_live_watermarks();
     EXPECT_EQ(std::ranges::count(local_watermarks, kNever), 0);
     EXPECT_EQ(get_counter("mispredicted_replies"), misprediction_count);
-    if (std::ranges::count(watermarks, kNever) > 0 && local_watermarks.back() == watermarks.back()) ++resumption_count;
+    EXPECT_EQ(local_watermarks.back(), watermarks.back());
+    if (std::ranges::count(watermarks, kNever) > 0) ++resumption_count;
   }
   EXPECT_GT(resumption_count, 0);
 }
