@@ -23,6 +23,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A replaced gateway held its client behind a link with a small MTU](cluster/outdated-machine-kept-its-gateway.md)
 - [A paused launcher restarted a stopped run](cluster/paused-launcher-restarted-stopped-run.md)
 - [Progress stood still while the run advanced](cluster/progress-stood-still.md)
+- [A reader of a lost feed group ended the run](cluster/reader-of-a-lost-feed-group-ended-the-run.md)
 - [A refused launch started again inside its own cleanup](cluster/refused-launch-started-again.md)
 - [A refused resume pointed the run at the wrong cluster](cluster/refused-resume-changed-the-cluster-file.md)
 - [A repeated command passed an incomplete run, or never completed it](cluster/repeated-command-gave-another-result.md)

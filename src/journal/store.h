@@ -83,7 +83,8 @@ class JournalStore {
   // Stream names consist of [A-Za-z0-9_.-/]. A stream that does not exist is empty and unsealed.
   virtual std::unique_ptr<RecordSource> open_source(const std::string& stream, std::uint64_t first_index,
                                                     ReadMode mode) = 0;
-  // Returns record `index` of each stream, all of which must be committed. A replicated store takes one round trip.
+  // Returns record `index` of each stream. A replicated store takes one round trip, and waits for a record that an
+  // unsealed stream lacks. Any other throws Error.
   virtual std::vector<Bytes> read_records(std::span<const std::string> streams, std::uint64_t index) {
     std::vector<Bytes> records;
     for (const std::string& stream : streams) {

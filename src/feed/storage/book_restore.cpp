@@ -24,7 +24,8 @@ void restore_books(JournalStore& store, const Catalog& catalog, SliceIndex slice
   }
   const std::unique_ptr<ChunkSource> feed = open_feed && index < slice ? open_feed(index) : nullptr;
   for (ChunkSource& source = feed ? *feed : journal; index < slice; ++index) {
-    if (source.read_manifest() == nullptr) throw Error("the journalled feed ends before slice {}", index);
+    if ((feed ? feed->read_manifest() : &journal.require_manifest()) == nullptr)
+      throw Error("the journalled feed ends before slice {}", index);
     apply_chunks(source.read_chunks(selection).chunks, {});
   }
 }

@@ -15,6 +15,14 @@ Bytes decode_record(ByteSpan record, PartitionId partition, std::uint64_t hash, 
   }
 }
 
+// Returns whether the record exists now. After a rebuild, a running cluster's sequencer writes lost records again.
+bool wait_for_record(JournalStore& store, const std::string& stream, std::uint64_t index) try {
+  store.read_records({&stream, 1}, index);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace
 
 std::string get_chunk_stream(PartitionId partition) { return fmt::format("feed/partition-{:03}", partition); }
@@ -59,8 +67,12 @@ const SliceManifest* JournalChunkSource::read_manifest() {
 }
 
 const SliceManifest& JournalChunkSource::require_manifest() {
-  if (read_manifest() == nullptr) throw Error("the journalled feed ends before slice {}", next_slice_);
-  return manifest_;
+  if (read_manifest() != nullptr) return manifest_;
+  if (!manifest_.info.is_last && wait_for_record(store_, kManifestStream, next_slice_)) {
+    manifest_source_.reset();
+    if (read_manifest() != nullptr) return manifest_;
+  }
+  throw Error("the journalled feed ends before slice {}", next_slice_);
 }
 
 SliceChunks JournalChunkSource::read_chunks(const ChunkSelection& selection) {
@@ -85,6 +97,10 @@ ChunkArray JournalChunkSource::read_checkpoint(const ChunkSelection& selection) 
     }
     std::optional<ByteSpan> record;
     for (; stream.next_index <= record_index; ++stream.next_index) record = stream.source->read_record();
+    if (!record && wait_for_record(store_, kCheckpointStream, record_index)) {
+      stream = {store_.open_source(kCheckpointStream, record_index, mode_), record_index + 1};
+      record = stream.source->read_record();
+    }
     if (!record) throw Error("{}: record {} is missing", kCheckpointStream, record_index);
     append_bytes(snapshots[partition], *record);
   }
@@ -109,8 +125,9 @@ ByteSpan JournalChunkSource::read_chunk_record(PartitionId partition) {
     while (const std::optional<ByteSpan> record = stream.source->read_record()) {
       if (stream.next_index++ == manifest_.info.index) return *record;
     }
-    if (is_reopened) throw Error("{}: record {} is missing", get_chunk_stream(partition), manifest_.info.index);
-    // A kCommitted source that was opened before the manifest committed can end too early.
+    // A kCommitted source that was opened before the manifest committed can also end too early.
+    if (is_reopened || !wait_for_record(store_, get_chunk_stream(partition), manifest_.info.index))
+      throw Error("{}: record {} is missing", get_chunk_stream(partition), manifest_.info.index);
     open_chunk_stream(partition);
   }
 }

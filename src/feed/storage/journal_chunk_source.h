@@ -21,7 +21,7 @@ Catalog read_catalog(JournalStore& store, ReadMode mode, SliceIndex slice_count)
 // Adds the manifests below slice_count that `catalog` lacks. Throws likewise.
 void extend_catalog(Catalog& catalog, JournalStore& store, ReadMode mode, SliceIndex slice_count);
 
-// Reports no failures: a missing or damaged chunk throws Error.
+// Reports no failures: a damaged chunk throws Error. So does a missing one, except that a running cluster waits for it.
 class JournalChunkSource final : public ChunkSource {
  public:
   // With ReadMode::kCommitted, an unfinished feed ends without a last slice. thread_count is for decompression.

@@ -40,7 +40,7 @@ void CopyBuilder::restore_instruments() {
     const auto store = directory_.open_journal();
     restore_books(*store, catalog, group.next_slice, group.books.get_selection(), get_bulk_thread_count(),
                   std::bind_front(&InstrumentBooks::apply_chunk, &group.books), [&](SliceIndex index) {
-                    return directory_.open_feed(*store, ReadMode::kCommitted, index, get_bulk_thread_count());
+                    return directory_.open_feed(*store, ReadMode::kFollow, index, get_bulk_thread_count());
                   });
     get_counter("instrument_copies") += locates.count();
 

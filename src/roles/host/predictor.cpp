@@ -107,6 +107,10 @@ class PredictorStore final : public JournalStore {
     return std::make_unique<BoundedSource>(std::move(source), committed_count_ - first_index);
   }
 
+  std::vector<Bytes> read_records(std::span<const std::string> streams, std::uint64_t index) override {
+    return journal_.read_records(streams, index);
+  }
+
   std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass) override {
     if (stream == session_stream_) {
       return std::make_unique<PredictorSink>(committed_count_, [this](ByteSpan record) {

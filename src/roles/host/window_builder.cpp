@@ -168,7 +168,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
                                             delivered_end_, window_.get_index());
     SliceBuilderConfig config = make_builder_config(shard_index, first_slice);
     config.open_earlier_feed = [&directory = config_.context.get_directory(), &store](SliceIndex index) {
-      return directory.open_feed(store, ReadMode::kCommitted, index, get_bulk_thread_count());
+      return directory.open_feed(store, ReadMode::kFollow, index, get_bulk_thread_count());
     };
     books.builder.emplace(store, *books.source, std::move(config));
   }

@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "feed/sequencer/feed_writer.h"
+#include "feed/storage/book_restore.h"
 #include "feed/storage/journal_slice_source.h"
 #include "feed/storage/sequenced_tape_reader.h"
 #include "protocol/itch.h"
@@ -28,6 +29,11 @@ class ObservedStore final : public JournalStore {
   std::unique_ptr<RecordSink> open_sink(const std::string& stream, StreamClass stream_class) override {
     written_streams_.insert(stream);
     return std::make_unique<Sink>(memory_.open_sink(stream, stream_class), commits_before_crash);
+  }
+
+  std::vector<Bytes> read_records(std::span<const std::string> streams, std::uint64_t index) override {
+    on_wait();
+    return JournalStore::read_records(streams, index);
   }
 
   // Returns a digest of each stream's records and seal.
@@ -54,6 +60,7 @@ class ObservedStore final : public JournalStore {
 
   int commits_before_crash = -1;
   std::set<std::string> read_streams;
+  std::function<void()> on_wait = [] {};  // Where a replicated store would wait for a record.
 
  private:
   struct Sink final : RecordSink {
@@ -226,6 +233,33 @@ TEST(SequencerTest, RestoresTheLostEndsOfAnyStreams) {
     run_sequencer(store, config);
     ASSERT_EQ(store.hash_streams(), expected_digests) << "seed=" << seed;
   }
+}
+
+TEST(SequencerTest, ReadersWaitUntilItHasRestoredWhatTheyNeed) {
+  const TapeFile file(generate_test_tape(1000, 3));
+  const SequencerConfig config{.tape_path = file.get_path(), .slice_messages = 100, .checkpoint_slices = 3};
+  ObservedStore store;
+  run_sequencer(store, config);
+  const auto restore_slice = [&] {
+    constexpr SliceIndex kSliceIndex = 8;
+    ChunkArray messages;
+    restore_books(store, read_catalog(store, ReadMode::kCommitted, kSliceIndex), kSliceIndex, PartitionSet().set(), 1,
+                  [&](PartitionId partition, ByteSpan chunk) { append_bytes(messages[partition], chunk); });
+    return messages;
+  };
+  const ChunkArray expected_messages = restore_slice();
+  int wait_count = 0;
+  store.on_wait = [&] {
+    ++wait_count;
+    run_sequencer(store, config);
+  };
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    Random random(seed);
+    store.truncate_streams(random);
+    ASSERT_EQ(restore_slice(), expected_messages) << "seed=" << seed;
+    run_sequencer(store, config);
+  }
+  EXPECT_GT(wait_count, 10);
 }
 
 TEST(SequencerTest, ResumesWithAnotherCompression) {
