@@ -32,7 +32,10 @@ class RemoteDirectoryStore::Source final : public ExtentSource {
   }
   Source(const Source&) = delete;
   Source& operator=(const Source&) = delete;
-  ~Source() override { --store_.source_count_; }
+  ~Source() override {
+    --store_.source_count_;
+    store_.prefetched_replies_.erase(prefetch_id_);
+  }
 
   CommittedPrefix get_prefix() const override { return prefix_; }
   bool is_end_proven() const override { return is_end_proven_; }
@@ -87,26 +90,55 @@ class RemoteDirectoryStore::Source final : public ExtentSource {
 
   std::optional<RecordBuffer> read_batch() override {
     if (request_.first_index >= prefix_.record_count) return std::nullopt;
+    std::optional<RecordBuffer> records = take_prefetched_records();
+    if (!records) records = query_records();
+    request_.first_index = records->get_batch().end_index;
+    const bool is_sequential = std::exchange(digest_, records->get_batch().end_digest).has_value();
     // Many sources read only one record, so the size grows with the length of a sequential read.
-    request_.max_size = std::clamp(kTotalReadSize / store_.source_count_, kMinReadSize, read_size_limit_);
     read_size_limit_ = std::min(2 * read_size_limit_, kMaxReadSize);
-    RecordBatch batch;
+    if (is_sequential && request_.first_index < prefix_.record_count)
+      prefetch_id_ = store_.start_prefetch(get_replica_number(), update_request());
+    return records;
+  }
+
+  std::size_t get_replica_number() const { return group_index_ * kReplicaCount + replica_index_; }
+
+  const CopyRecordsRequest& update_request() {
+    request_.max_size = std::clamp(kTotalReadSize / store_.source_count_, kMinReadSize, read_size_limit_);
+    return request_;
+  }
+
+  RecordBuffer check_records(int replica_index, const RecordBatch& batch) const {
+    verify_batch(batch);
+    if (batch.first_index != request_.first_index || digest_.value_or(batch.first_digest) != batch.first_digest)
+      throw Error("copy {} breaks the hash chain", replica_index);
+    return RecordBuffer(batch);
+  }
+
+  // After any failure, query_records asks all replicas and reports their reasons.
+  std::optional<RecordBuffer> take_prefetched_records() try {
+    if (prefetch_id_ == 0) return std::nullopt;
+    const std::optional<Bytes> bytes = store_.finish_prefetch(get_replica_number(), std::exchange(prefetch_id_, 0));
+    if (!bytes) return std::nullopt;
+    const auto reply = Decoder(*bytes).read_last<DirectoryReply>();
+    const auto* batch = std::get_if<RecordBatch>(&reply);
+    return batch != nullptr ? std::optional(check_records(replica_index_, *batch)) : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+
+  RecordBuffer query_records() {
+    RecordBuffer records;
     const auto accept_batch = [&](int replica_index, const DirectoryReply& reply) {
-      batch = std::get<RecordBatch>(reply);
-      verify_batch(batch);
-      if (batch.first_index != request_.first_index || digest_.value_or(batch.first_digest) != batch.first_digest) {
-        throw Error("copy {} breaks the hash chain", replica_index);
-      }
+      records = check_records(replica_index, std::get<RecordBatch>(reply));
       replica_index_ = replica_index;
       return true;
     };
     if (const auto failures =
-            store_.query_group(group_index_, request_, {replica_index_, kReadHedgingDelay}, accept_batch)) {
+            store_.query_group(group_index_, update_request(), {replica_index_, kReadHedgingDelay}, accept_batch)) {
       throw Error("{}{}", make_lost_record_error(request_.stream, request_.first_index).what(), *failures);
     }
-    request_.first_index = batch.end_index;
-    digest_ = batch.end_digest;
-    return RecordBuffer(batch);
+    return records;
   }
 
   RemoteDirectoryStore& store_;
@@ -117,6 +149,7 @@ class RemoteDirectoryStore::Source final : public ExtentSource {
   int replica_index_ = 0;
   std::size_t read_size_limit_ = kMinReadSize;
   std::optional<std::uint64_t> digest_;
+  std::uint64_t prefetch_id_ = 0;  // Of request_ at replica_index_, or 0.
 };
 
 RemoteDirectoryStore::RemoteDirectoryStore(StreamGroups groups, const SecretKey& key, StatusGetter get_status,
@@ -236,6 +269,24 @@ std::optional<DirectoryReply> RemoteDirectoryStore::poll_server(std::size_t repl
   throw Error("journal-{} has not answered for {} ms", replica_number, link.silence / kMillisecond);
 }
 
+std::uint64_t RemoteDirectoryStore::start_prefetch(std::size_t replica_number, const DirectoryRequest& request) {
+  Channel* channel = links_[replica_number].channel->get_channel();
+  if (channel == nullptr) return 0;
+  prefetched_replies_[++prefetch_id_];
+  channel->send_message(prefetch_id_, request);
+  channel->flush_output();
+  return prefetch_id_;
+}
+
+// The reply may be queued behind those of other sources.
+std::optional<Bytes> RemoteDirectoryStore::finish_prefetch(std::size_t replica_number, std::uint64_t prefetch_id) {
+  const Timestamp start_time = get_monotonic_time();
+  while (!prefetched_replies_.at(prefetch_id) &&
+         get_monotonic_time() < std::max(start_time, links_[replica_number].reply_time) + kReadHedgingDelay)
+    loop_.run_once(kServerStatusPollPeriod);
+  return std::move(prefetched_replies_.extract(prefetch_id).mapped());
+}
+
 void RemoteDirectoryStore::connect_server(std::size_t replica_number, Endpoint first_endpoint) {
   ServerLink& link = links_[replica_number];
   const auto resolve_endpoint = [this, replica_number, first_endpoint] {
@@ -246,9 +297,11 @@ void RemoteDirectoryStore::connect_server(std::size_t replica_number, Endpoint f
     Decoder decoder(frame);
     const auto request_id = decoder.read<std::uint64_t>();
     link.is_reply_announced = request_id == kReplyAnnouncementId;
-    if (request_id != request_id_) return;
+    link.reply_time = get_monotonic_time();
     const ByteSpan reply = decoder.get_remainder();
-    link.reply.emplace(reply.begin(), reply.end());
+    if (request_id == request_id_) link.reply.emplace(reply.begin(), reply.end());
+    if (const auto entry = prefetched_replies_.find(request_id); entry != prefetched_replies_.end())
+      entry->second.emplace(reply.begin(), reply.end());
   };
   link.channel.emplace(
       loop_, resolve_endpoint, derive_server_key(key_, ServerKind::kReplicaFiles, replica_number),

@@ -2,6 +2,7 @@
 // committed records, whether the cluster has finished, was killed or is running.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "io/network/channel.h"
@@ -60,6 +61,7 @@ class RemoteDirectoryStore final : public JournalStore {
     std::optional<Bytes> reply;
     Duration silence = 0;  // The time spent waiting for the server since its last reply.
     Timestamp poll_time = 0;
+    Timestamp reply_time = 0;
     bool is_reply_announced = false;  // The server has sent a reply that has not arrived.
   };
 
@@ -79,6 +81,11 @@ class RemoteDirectoryStore final : public JournalStore {
   std::optional<journal::DirectoryReply> poll_server(std::size_t replica_number,
                                                      const journal::DirectoryRequest& request,
                                                      std::optional<Duration> last_reply_timeout = std::nullopt);
+  // Sends a request that outlasts the current one. Returns its ID, which stays in prefetched_replies_ until it is
+  // erased.
+  std::uint64_t start_prefetch(std::size_t replica_number, const journal::DirectoryRequest& request);
+  // Returns nullopt if the server falls silent before it replies.
+  std::optional<Bytes> finish_prefetch(std::size_t replica_number, std::uint64_t prefetch_id);
   void connect_server(std::size_t replica_number, Endpoint first_endpoint);
 
   StreamGroups groups_;
@@ -89,6 +96,8 @@ class RemoteDirectoryStore final : public JournalStore {
   std::vector<ServerLink> links_;
   std::vector<int> preferred_replica_indices_;  // By group: the replica that last showed a seal.
   std::uint64_t request_id_ = 0;
+  std::map<std::uint64_t, std::optional<Bytes>> prefetched_replies_;  // By ID.
+  std::uint64_t prefetch_id_ = std::uint64_t{1} << 62;                // Above those of other requests.
   std::size_t source_count_ = 0;
 };
 

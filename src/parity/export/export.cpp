@@ -136,7 +136,9 @@ class Exporter {
 
   // Returns why the session is incomplete, or an empty string.
   std::string export_strategy(const std::string& name) {
-    const SessionScan session = scan_session(run_, request_.path, name);
+    const SessionScan session = request_.stream == ExportStream::kInputs
+                                    ? scan_session(run_, request_.path, name)
+                                    : scan_session_stream(run_, request_.path, name);
     if (session.header) export_session(session);
     const bool is_complete = session.is_sealed || session.is_stopped();
     return is_complete ? "" : fmt::format("strategy '{}': {}", name, session.explain_incompleteness());

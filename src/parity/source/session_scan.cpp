@@ -45,7 +45,8 @@ class ScannedRecordSource final : public RecordSource {
 // Belongs to one thread at a time.
 class SessionScanner {
  public:
-  SessionScanner(SessionScan& scan, const DivergenceLimits* limits) : scan_(scan), limits_(limits) {
+  SessionScanner(SessionScan& scan, const DivergenceLimits* limits, bool checks_feed = true)
+      : scan_(scan), limits_(limits), checks_feed_(checks_feed) {
     if (limits == nullptr) return;
     scan.exposure.notional.limit = limits->max_peak_notional;
     scan.exposure.open_orders.limit = limits->max_peak_open_orders;
@@ -114,7 +115,8 @@ class SessionScanner {
     }
     if (source_->is_sealed() && !scan_.end) throw Error("the stream is sealed before the end of the session");
     scan_.is_end_proven = source_->is_end_proven();
-    scan_.is_sealed = source_->is_sealed() && scan_.run->is_feed_sealed(scan_.get_config().strategy.symbols);
+    scan_.is_sealed =
+        source_->is_sealed() && (!checks_feed_ || scan_.run->is_feed_sealed(scan_.get_config().strategy.symbols));
     return false;
   }
 
@@ -230,6 +232,7 @@ class SessionScanner {
 
   SessionScan& scan_;
   const DivergenceLimits* const limits_;
+  const bool checks_feed_;
   std::unique_ptr<JournalStore> store_;
   std::unique_ptr<RecordSource> source_;
   bool is_at_end_ = false;
@@ -310,6 +313,12 @@ SessionScan scan_session(const RunReader& run, const std::string& path, const st
                          const DivergenceLimits* limits) {
   SessionScan scan{&run, path, strategy_name, path};
   SessionScanner(scan, limits).scan_remainder();
+  return scan;
+}
+
+SessionScan scan_session_stream(const RunReader& run, const std::string& path, const std::string& strategy_name) {
+  SessionScan scan{&run, path, strategy_name, path};
+  SessionScanner(scan, nullptr, false).scan_remainder();
   return scan;
 }
 

@@ -79,6 +79,8 @@ struct SessionScan {
 // Damage throws nothing.
 SessionScan scan_session(const RunReader& run, const std::string& path, const std::string& strategy_name,
                          const DivergenceLimits* limits = nullptr);
+// For a reader of orders and reports. It does not read the feed, so is_sealed and `damage` describe only the stream.
+SessionScan scan_session_stream(const RunReader& run, const std::string& path, const std::string& strategy_name);
 
 // Throws Error if the session has not started.
 SessionConfig read_config(const RunReader& run, const std::string& path, const std::string& strategy_name);

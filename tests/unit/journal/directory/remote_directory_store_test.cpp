@@ -111,6 +111,21 @@ TEST_F(RemoteDirectoryStoreTest, ContinuesOnAnotherCopyWhenAServerFallsSilent) {
   expect_records(*source, 1, true);
 }
 
+TEST_F(RemoteDirectoryStoreTest, SourcesThatPrefetchInterleaveAndSurviveTheirServer) {
+  shut_down_replicas();
+  start_server(2);
+  std::array sources{open_source("sealed"), open_source("sealed", 1), open_source("sealed")};
+  for (std::size_t index = 0; index < kRecordCount / 2; ++index) {
+    for (const std::size_t offset : {0, 1})
+      ASSERT_EQ(to_text(sources[offset]->read_record().value()), to_text(make_record(index + offset)));
+    if (index < 5) sources[2]->read_record();
+    if (index == 5) sources[2].reset();
+  }
+  start_server(1);
+  servers[2] = {};
+  for (const std::size_t offset : {0, 1}) expect_records(*sources[offset], kRecordCount / 2 + offset, true);
+}
+
 TEST_F(RemoteDirectoryStoreTest, VerificationAtTheServerNeedsAnIntactCopy) {
   shut_down_replicas();
   const Path segment_file = FileDisk(replicas.get_directory(2)).get_path(kSegmentFile);
