@@ -1,11 +1,21 @@
 #include "cluster/agent/launch_plan.h"
 
+#include <limits>
+
 namespace lomond {
 
 void LaunchPlan::update_machines(const Configuration& configuration) {
   configuration.update_machine_specs(setup.machines);
   agents.resize(configuration.machines.size() - configuration.added_machines.size());
   std::ranges::transform(configuration.added_machines, std::back_inserter(agents), &AddedMachine::agent);
+}
+
+std::vector<double> LaunchPlan::sum_planned_loads() const {
+  std::vector<double> loads = sum_loads(setup.topology, planned_machines, setup.machines.size());
+  for (MachineIndex machine = 0; machine < loads.size(); ++machine) {
+    if (setup.machines[machine].is_absent) loads[machine] = std::numeric_limits<double>::infinity();
+  }
+  return loads;
 }
 
 NodeAddress LaunchPlan::get_address(const NodeAssignment& node) const {

@@ -21,10 +21,8 @@ struct LaunchPlan {
 
   // Makes setup.machines and `agents` match the configuration.
   void update_machines(const Configuration& configuration);
-  // By machine, of the first placement.
-  std::vector<double> sum_planned_loads() const {
-    return sum_loads(setup.topology, planned_machines, setup.machines.size());
-  }
+  // By machine, of the first placement. That of an absent machine is infinite, so that it is no relay.
+  std::vector<double> sum_planned_loads() const;
   // Its ports are 0 while the node has none.
   NodeAddress get_address(const NodeAssignment& node) const;
   std::optional<NodeIndex> find_node(const Configuration& configuration, Endpoint endpoint) const;

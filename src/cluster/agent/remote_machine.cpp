@@ -1,6 +1,7 @@
 #include "cluster/agent/remote_machine.h"
 
 #include <list>
+#include <ranges>
 #include <set>
 
 #include "base/diagnostic.h"
@@ -12,8 +13,6 @@
 namespace lomond {
 namespace {
 constexpr int kMinHeartbeatsPerTimeout = 16;
-// A run starts at once without one machine, or without one in this many.
-constexpr std::size_t kMachinesPerAbsentMachine = 10;
 
 bool are_enough_machines_present(const std::vector<MachineSpec>& machines, bool has_journal) {
   const std::size_t absent_count = std::ranges::count_if(
@@ -130,17 +129,35 @@ void query_machines(const ClusterFile& cluster, const AgentRequest& request,
         RemoteMachine::Handlers{
             .on_connect = [] {}, .on_refusal = [](const std::string&) {}, .on_loss = [] {}, .on_reply = handle_reply});
   }
+  Timer poll_timer(loop, [] {});
+  poll_timer.schedule_periodic(kControlTickInterval);
   for (Duration elapsed = 0; answering_machines.size() < machines.size() && !is_done(elapsed);) {
     const Timestamp start_time = get_monotonic_time();
     get_platform().wait_for_events(loop);
-    // Heartbeats wake the loop, so a longer pass is a stall of this process, as when it first hashes its program.
+    // Timers wake the loop, so a longer pass is a stall of this process, as when it first hashes its program.
     elapsed += std::min(get_monotonic_time() - start_time, kMaxMachineHeartbeatInterval + kMaxClockStep);
   }
 }
 
+bool can_start_without(std::span<const MachineSpec> machines, const std::set<MachineIndex>& late_machines) {
+  // The machines behind a late relay are too many. They answer directly a little later.
+  constexpr std::size_t kMachinesPerLateMachine = 50;
+  if (late_machines.size() > std::max<std::size_t>(1, machines.size() / kMachinesPerLateMachine)) return false;
+  return std::ranges::all_of(late_machines, [&](MachineIndex late) {
+    const auto has_same_roles = [&](MachineIndex other) { return machines[other].roles == machines[late].roles; };
+    const auto all_machines = std::views::iota(MachineIndex{0}, static_cast<MachineIndex>(machines.size()));
+    return std::ranges::count_if(all_machines, has_same_roles) >=
+           std::ranges::count_if(late_machines, has_same_roles) * std::ptrdiff_t{kMachinesPerAbsentMachine};
+  });
+}
+
 void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_journal) {
   std::vector<MachineSpec>& machines = cluster.machines;
-  for (MachineSpec& machine : machines) machine.is_absent = true;
+  std::set<MachineIndex> late_machines;
+  for (MachineSpec& machine : machines) {
+    machine.is_absent = true;
+    late_machines.insert(late_machines.size());
+  }
   std::optional<std::uint32_t> min_core_count;
   Timestamp answer_time = get_monotonic_time();
   bool has_announced_wait = false;
@@ -154,11 +171,14 @@ void fetch_core_counts(ClusterFile& cluster, ControlTimeouts timeouts, bool has_
           machines[machine].probe_time = heartbeat->probe_time;
         }
         machines[machine].is_absent = false;
+        late_machines.erase(machine);
         min_core_count = std::min(machines[machine].core_count, min_core_count.value_or(UINT32_MAX));
         answer_time = get_monotonic_time();
       },
       [&](Duration elapsed) {
-        if (get_monotonic_time() - answer_time < kQueryTimeout) return false;
+        const Duration silence = get_monotonic_time() - answer_time;
+        if (!has_journal && silence >= kLateMachineTimeout && can_start_without(machines, late_machines)) return true;
+        if (silence < kQueryTimeout) return false;
         if (are_enough_machines_present(machines, has_journal) || elapsed >= timeouts.get_long_timeout()) return true;
         if (!std::exchange(has_announced_wait, true)) {
           print_diagnostic("Waiting up to {} s for `lomond node` on {} of {} machines, such as {}.\n",

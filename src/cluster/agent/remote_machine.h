@@ -1,6 +1,9 @@
 // A command's connection to one `lomond node`.
 #pragma once
 
+#include <set>
+#include <span>
+
 #include "cluster/agent/agent.h"
 
 namespace lomond {
@@ -72,6 +75,13 @@ std::optional<Endpoint> find_agent(const MachineSpec& machine);
 
 // A machine that runs answers within this time.
 inline constexpr Duration kQueryTimeout = 2 * kSecond;
+// A run starts at once without one machine in this many.
+inline constexpr std::size_t kMachinesPerAbsentMachine = 10;
+// A new run waits only this long for a few machines, after the others have answered. They join it later, as spares.
+inline constexpr Duration kLateMachineTimeout = 500 * kMillisecond;
+
+// Whether late_machines are few, also among the machines with the same roles.
+bool can_start_without(std::span<const MachineSpec> machines, const std::set<MachineIndex>& late_machines);
 
 // Passes each machine's first reply to `request` to on_reply. Returns when all have answered or is_done returns true.
 // A stall of this process does not count in `elapsed`.

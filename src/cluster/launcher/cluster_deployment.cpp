@@ -136,7 +136,10 @@ class ClusterDeployment final : public Deployment {
   }
 
   void handle_reply(MachineIndex machine, const AgentReply& reply) {
-    if (const auto* stored = std::get_if<StoredLaunch>(&reply)) query_.answers[machine] = *stored;
+    if (const auto* stored = std::get_if<StoredLaunch>(&reply)) {
+      query_.answers[machine] = *stored;
+      reply_time_ = get_monotonic_time();
+    }
     if (const auto* state = std::get_if<LaunchState>(&reply); state != nullptr && state->plan.number == plan_.number) {
       adopt_configuration(state->configuration);
       connect_new_machines();
@@ -191,14 +194,35 @@ class ClusterDeployment final : public Deployment {
   // Whether the launch can do without any missing machines, because their records follow from the tape.
   bool can_recompute() const { return plan_.setup.can_recompute() && query_.can_abandon_missing_disks(is_relaunch_); }
 
+  // A new run has nothing on any machine, so a few late ones need not delay it. Large inputs slow all of them.
+  bool has_waited_for(const std::set<MachineIndex>& late_machines) const {
+    if (is_relaunch_ || arguments_.archive.is_resumed() ||
+        get_step_duration() < 2 * std::max<Duration>(reply_time_ - step_time_, 0) + kLateMachineTimeout)
+      return false;
+    const std::set<MachineIndex> planned(plan_.planned_machines.begin(), plan_.planned_machines.end());
+    const std::size_t late_count =
+        std::ranges::count_if(late_machines, [&](MachineIndex machine) { return planned.contains(machine); });
+    return late_count <= planned.size() / kMachinesPerAbsentMachine &&
+           can_start_without(plan_.setup.machines, late_machines);
+  }
+
+  std::set<MachineIndex> list_unanswered_machines() const {
+    std::set<MachineIndex> machines;
+    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
+      if (!query_.answers[machine] && !has_refused(machine)) machines.insert(machine);
+    }
+    return machines;
+  }
+
   // The layout has waited for the machines already. Only a machine with a replica is worth a second wait.
   bool is_query_complete() {
     // A copy has all that its original had at an orderly stop. Another output directory could have resumed the run on
     // the originals since, which only a recomputation may ignore.
     if (plan_.setup.can_recompute()) adopted_replicas_.merge(query_.adopt_copies(replica_machine_names_));
     const std::optional<StoredPlacement>& placement = query_.find_latest_launch().placement;
-    for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
-      if (query_.answers[machine] || has_refused(machine)) continue;
+    const std::set<MachineIndex> late_machines = list_unanswered_machines();
+    if (has_waited_for(late_machines)) return true;
+    for (const MachineIndex machine : late_machines) {
       const MachineSpec& spec = plan_.setup.machines[machine];
       // It has been silent for longer than a controller would have waited.
       if (is_relaunch_ && !is_answering(machine) && can_recompute() && query_.has_survivors_with_files()) continue;
@@ -283,7 +307,7 @@ class ClusterDeployment final : public Deployment {
     if (joined_count > 0) join_timeout_ = 2 * get_step_duration() + get_timeouts().failure;
     const bool lacks_replica = std::ranges::any_of(
         joining_machines_, [this](MachineIndex machine) { return is_required(machine, request_.stored); });
-    return joining_machines_.empty() ||
+    return joining_machines_.empty() || has_waited_for(joining_machines_) ||
            get_step_duration() >= std::max(join_timeout_, lacks_replica ? get_timeouts().get_long_timeout() : 0);
   }
 
@@ -445,6 +469,7 @@ class ClusterDeployment final : public Deployment {
   bool has_announced_wait_ = false;
   Step step_ = Step::kQuery;
   Timestamp step_time_ = get_monotonic_time();
+  Timestamp reply_time_ = step_time_;  // Of the last answer to a query or join request.
   LaunchRequest request_;
   AgentRequest join_request_;                // During Step::kJoin.
   std::set<MachineIndex> joining_machines_;  // That have not answered.

@@ -379,6 +379,28 @@ TEST_F(ControlPlaneTest, SlowLinkOfARelayOrBehindOneExcludesOnlyThatMachine) {
   }
 }
 
+// The pauses begin before each step of the start. Machine 63 is a relay.
+TEST_F(ControlPlaneTest, LateMachineDelaysTheStartOnlyBriefly) {
+  int unjoined_count = 0;
+  for (const std::size_t late_machine : {7, 63}) {
+    for (Duration pause_time = 0; pause_time < 120 * kMillisecond; pause_time += 20 * kMillisecond) {
+      SimulatedDeployment deployment(1, 100, 20);
+      deployment.run.record_count = 20;
+      deployment.network.schedule_action(
+          pause_time, [&] { deployment.network.pause_process(deployment.agents[late_machine].host, 30 * kSecond); });
+      ASSERT_EQ(deployment.run_command(), Outcome::kFinished) << deployment.failure;
+      // A machine that falls silent after it has joined delays only its own nodes, until the controller moves them.
+      const bool has_joined = std::ranges::none_of(deployment.configuration.incidents, [](const Annotation& incident) {
+        return incident.text.ends_with("it has not joined the run");
+      });
+      unjoined_count += has_joined ? 0 : 1;
+      EXPECT_LT(deployment.startup_time, (has_joined ? 4 : 2) * kSecond)
+          << "machine=" << late_machine << " pause_time=" << pause_time;
+    }
+  }
+  EXPECT_GE(unjoined_count, 8);
+}
+
 // The highest values of any machine or the launcher.
 struct PeakTraffic {
   std::size_t connection_count = 0;
