@@ -3,8 +3,6 @@
 namespace lomond {
 namespace {
 
-constexpr Duration kMaxCounterpartDistance = kSecond;
-
 auto get_event_kind(const SessionEvent& event) {
   const OrderOutput* order = event.get_order();
   return order != nullptr ? std::tuple(order->message.action, event.get_symbol(), event.get_order_side())

@@ -5,6 +5,8 @@
 
 namespace lomond {
 
+inline constexpr Duration kMaxCounterpartDistance = kSecond;
+
 // How surely two order messages, or two fills, of different sessions are the same one.
 enum class Correspondence : std::uint8_t {
   kNone,

@@ -68,8 +68,13 @@ class EventPairer {
   // within a second, or of an order with the same identifier.
   bool has_unpaired_counterpart(const SessionEvent& fill, std::size_t side, std::uint64_t index) const {
     CounterpartFinder own_fills(*sessions_[side], is_listed_, order_split_time_);
-    DeliveredTradingReader reader(*sessions_[1 - side]);
+    const SessionScan& session = *sessions_[1 - side];
+    DeliveredTradingReader reader(session);
     for (std::uint64_t count = 0; const SessionEvent* other = reader.find_event(is_listed_); ++count) {
+      if (session.is_complete() &&
+          session.fill_ids.has_passed(other->get_report()->client_order_id, fill.get_report()->client_order_id) &&
+          session.fill_times.has_passed(get_origin_time(*other), get_origin_time(fill) + kMaxCounterpartDistance))
+        return false;
       const bool has_same_id = fill.get_report()->client_order_id == other->get_report()->client_order_id;
       if (count > index && (has_same_id || are_close_in_time(fill, *other)) && have_same_terms(fill, *other) &&
           own_fills.find_correspondence(*other, index + 1, SIZE_MAX) < Correspondence::kSameOrder)
@@ -138,6 +143,12 @@ TradingDifference compare_results(const SessionPair& sessions) {
 }
 
 std::optional<UnequalPair> find_first_differing_order(const SessionPair& sessions) {
+  // An outside client's orders have attributions, which the digest omits.
+  const auto has_whole_digest = [](const SessionScan* session) {
+    return session->is_complete() && session->coverage.is_replayable;
+  };
+  if (std::ranges::all_of(sessions, has_whole_digest) && sessions[0]->order_digest == sessions[1]->order_digest)
+    return std::nullopt;
   const auto is_order = [](const SessionEvent& event) { return event.get_order() != nullptr; };
   return EventPairer(sessions, is_order, kNever).find_first_unequal_pair();
 }

@@ -1,5 +1,7 @@
 #include "parity/source/session_scan.h"
 
+#include <boost/pfr/core.hpp>
+#include <cstring>
 #include <deque>
 
 #include "base/hash.h"
@@ -11,6 +13,25 @@ namespace lomond {
 namespace {
 
 constexpr std::size_t kBufferedFillCount = 8192;
+
+// Copies the fields of `value` without their padding, and returns the end of the copy.
+template <typename Type>
+[[gnu::always_inline]] inline std::uint8_t* pack_fields(const Type& value, std::uint8_t* output) {
+  if constexpr (std::has_unique_object_representations_v<Type>) {
+    std::memcpy(output, &value, sizeof(value));
+    return output + sizeof(value);
+  } else {
+    boost::pfr::for_each_field(value, [&](const auto& field) { output = pack_fields(field, output); });
+    return output;
+  }
+}
+
+// Only scans of one process compare the result, so it needs no stable encoding.
+template <typename Type>
+std::uint64_t hash_fields(const Type& value) {
+  std::array<std::uint8_t, sizeof(Type)> bytes;
+  return hash_bytes({bytes.data(), pack_fields(value, bytes.data())});
+}
 
 class ScannedRecordSource final : public RecordSource {
  public:
@@ -138,7 +159,7 @@ class SessionScanner {
                           },
                           [&](const ReportInput& input) {
                             ++scan_.report_count;
-                            report_digests_.push_back(mix_bits(report_digests_.back() ^ hash_report(input)));
+                            report_digests_.push_back(mix_bits(report_digests_.back() ^ hash_fields(input)));
                             undelivered_reports_.push_back(input);
                           },
                           [&](const DeliveredReports& delivered) { max_report_count_ = delivered.report_count; },
@@ -166,6 +187,7 @@ class SessionScanner {
   void add_order(const Output& output) {
     const auto* order = std::get_if<OrderOutput>(&output.command);
     if (order == nullptr) return;
+    scan_.order_digest = mix_bits(scan_.order_digest ^ hash_fields(*order));
     deliver_reports(std::exchange(max_report_count_, UINT64_MAX), output.time);
     if (limits_ == nullptr) return;
     const std::optional<OrderTerms> terms = ledger_.apply_order(*order);
@@ -192,6 +214,8 @@ class SessionScanner {
 
   void add_fill(const ReportInput& fill) {
     fills_->add_fill(fill);
+    scan_.fill_ids.add_value(fill.client_order_id);
+    scan_.fill_times.add_value(fill.report.timestamp);
     if (limits_ == nullptr) return;
     unread_fills_.push_back(make_report_event(fill));
     measure_position(fill.symbol, &unread_fills_.back());

@@ -27,6 +27,21 @@ struct SessionExposure {
   Peak open_orders;
 };
 
+// Tells a later reader of a mostly rising sequence when no smaller value can follow.
+struct SequenceDisorder {
+  std::uint64_t max_value = 0;
+  std::uint64_t max_descent = 0;  // Of a value below an earlier one.
+
+  void add_value(std::uint64_t value) {
+    max_value = std::max(max_value, value);
+    max_descent = std::max(max_descent, max_value - value);
+  }
+  // Whether all values after `value` exceed `bound`.
+  bool has_passed(std::uint64_t value, std::uint64_t bound) const {
+    return value > bound && value - bound > max_descent;
+  }
+};
+
 struct SessionScan {
   const RunReader* run = nullptr;  // Supplies the feed and the strategy's build.
   std::string path;
@@ -43,7 +58,10 @@ struct SessionScan {
   bool is_sealed = false;          // The stream and its feed are sealed and intact.
   bool is_end_proven = false;      // See RecordSource.
   std::string damage;              // Why the rest of the stream, or its feed, is unreadable.
+  std::uint64_t order_digest = 0;  // Of the order messages, without their times.
   FillSeries fills;
+  SequenceDisorder fill_ids;  // Of the delivered fills: their orders' identifiers, and their venue times.
+  SequenceDisorder fill_times;
   std::uint64_t accepted_order_count = 0;
   Peak rejects;  // Only a scan with limits finds its breach.
   std::optional<SessionEvent> first_reject;

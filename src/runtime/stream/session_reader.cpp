@@ -71,13 +71,6 @@ using StoredEntries = EntryTable<
     PositionalEntry<40, CheckpointDigest>>;
 // clang-format on
 
-std::uint64_t hash_positional(const auto& value) {
-  thread_local Bytes encoding;  // Keeps its capacity.
-  encoding.clear();
-  PositionalEncoder(encoding).write(value);
-  return hash_bytes(encoding);
-}
-
 }  // namespace
 
 std::string get_session_stream(std::string_view path, std::string_view strategy_name) {
@@ -120,8 +113,12 @@ void decode_session_entry(Decoder& record, SessionEntry& entry) {
   record = Decoder(decoder.get_remainder());
 }
 
-std::uint64_t hash_output(const Output& output) { return hash_positional(output); }
-std::uint64_t hash_report(const ReportInput& report) { return hash_positional(report); }
+std::uint64_t hash_output(const Output& output) {
+  thread_local Bytes encoding;  // Keeps its capacity.
+  encoding.clear();
+  PositionalEncoder(encoding).write(output);
+  return hash_bytes(encoding);
+}
 
 const SessionEntry* SessionReader::read_entry() {
   while (record_.is_at_end()) {

@@ -18,9 +18,8 @@ std::optional<SessionHeader> read_session_header(RecordSource& source);
 // These two use the form that needs no context, which is valid in any record. Streams need a SessionDecoder.
 void encode_session_entry(const SessionEntry& entry, Bytes& record);
 void decode_session_entry(Decoder& record, SessionEntry& entry);
-// Both return the hash of the entry's context-free encoding without its index. The output digest chains the first.
+// Returns the hash of the entry's context-free encoding without its index. The output digest chains it.
 std::uint64_t hash_output(const Output& output);
-std::uint64_t hash_report(const ReportInput& report);
 
 // Decodes one stream's entries in order, from record 1 or from a record that follows a checkpoint of the session.
 struct SessionDecoder {
