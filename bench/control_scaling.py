@@ -19,6 +19,7 @@ from night_inputs import PROGRAM
 
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 AGENT_PORT = 7400
+MAX_NODE_PORT = 16384
 SAMPLE_INTERVAL_SECONDS = 1
 SUBNET_SIZE = 250
 
@@ -32,6 +33,13 @@ def list_connections() -> dict[str, tuple[int, int]]:
         connections[f"socket:[{fields['ino']}]"] = (fields["data_segs_in"] + fields["data_segs_out"],
                                                     fields["bytes_received"] + fields["bytes_sent"])
     return connections
+
+
+def count_node_connections() -> Counter[str]:
+    """Returns the number of connections that each machine's nodes have accepted, by address."""
+    table = subprocess.check_output(
+        ["ss", "-Htn", "state", "established", f"( sport > :{AGENT_PORT} and sport < :{MAX_NODE_PORT} )"], text=True)
+    return Counter(line.split()[2].partition(":")[0] for line in table.splitlines())
 
 
 class ControlProcess:
@@ -74,10 +82,12 @@ def measure_night(night: "subprocess.Popen[bytes]", agents: list[ControlProcess]
         time.sleep(0.1)
     launcher = ControlProcess(pid)
     start_time = time.monotonic()
+    node_connections: Counter[str] = Counter()
     while night.poll() is None and launcher.directory.exists():
         connections = list_connections()
         for process in [launcher, *agents]:
             process.take_sample(connections)
+        node_connections |= count_node_connections()
         time.sleep(SAMPLE_INTERVAL_SECONDS)
     seconds = time.monotonic() - start_time
     night.wait()
@@ -86,6 +96,9 @@ def measure_night(night: "subprocess.Popen[bytes]", agents: list[ControlProcess]
     for label, values in (("median agent", map(statistics.median, columns)), ("busiest agent", map(max, columns)),
                           ("launcher", iter(launcher.list_values(seconds)))):
         print(f"{label:<18}", *(f"{value:11.2f}" for value in values))
+    print(f"peak connections to the nodes of {len(node_connections)} machines: {node_connections.total()} in all,",
+          f"median {statistics.median(node_connections.values() or [0]):.0f},",
+          f"most {max(node_connections.values(), default=0)}")
 
 
 def run_on_processes(arguments: argparse.Namespace, night_options: list[str], stack: ExitStack) -> int:
