@@ -273,8 +273,19 @@ void Session::add_entry(const SessionEntry& entry) {
     writer_->write_entry(entry);
     append_record();
   }
+  if (!std::holds_alternative<ReportInput>(entry) && !std::holds_alternative<SavedForecast>(entry)) {
+    has_unsaved_inputs_ = setup_.wait_for_commits;
+  } else if (setup_.wait_for_commits) {
+    const std::uint64_t report_count = queue_->get_report_count() + queue_->get_pending_reports().size();
+    saved_report_count_ = std::min(saved_report_count_, report_count);
+  }
   queue_->add_entry(entry);
-  has_unsaved_inputs_ = setup_.wait_for_commits;
+}
+
+Timestamp Session::get_unsaved_report_time() const {
+  const auto& reports = queue_->get_pending_reports();
+  const std::uint64_t index = saved_report_count_ - queue_->get_report_count();
+  return index < reports.size() ? reports[index].get_delivery_time() : kNever;
 }
 
 void Session::add_saved_report(const ReportInput& report) {
@@ -286,7 +297,7 @@ void Session::add_saved_report(const ReportInput& report) {
 bool Session::deliver_inputs(Timestamp barrier, std::uint64_t input_limit) {
   for (;;) {
     const DeliveryStop stop = deliver_saved_inputs(barrier, input_limit);
-    if (stop != DeliveryStop::kUnsavedInput) return stop == DeliveryStop::kOutputs;
+    if (stop == DeliveryStop::kLimit || stop == DeliveryStop::kOutputs) return stop == DeliveryStop::kOutputs;
     start_commit();
     finish_commit();
   }
@@ -319,9 +330,12 @@ DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t inpu
     if (setup_.handover != nullptr && !is_recovering_ && setup_.handover->is_pause_requested()) pause_for_handover();
     bool has_delivered_report = false;
     if (!deliver_feed_run(barrier, input_limit)) {
-      const Input* input =
-          unsaved_input_ != nullptr ? std::exchange(unsaved_input_, nullptr) : queue_->take_input(barrier);
-      if (input == nullptr) break;
+      const Input* input = unsaved_input_ != nullptr ? std::exchange(unsaved_input_, nullptr)
+                                                     : queue_->take_input(barrier, saved_report_count_);
+      if (input == nullptr) {
+        const bool is_report_due = get_unsaved_report_time() <= std::min(barrier, kNever - 1);
+        return is_report_due ? DeliveryStop::kUnsavedReport : DeliveryStop::kLimit;
+      }
       const bool is_unsaved_timer = input->timer_id > saved_timer_id_ && last_timer_id_ > saved_timer_id_;
       if (has_unsaved_inputs_ || is_unsaved_timer) {
         unsaved_input_ = input;
@@ -354,6 +368,7 @@ DeliveryStop Session::deliver_saved_inputs(Timestamp barrier, std::uint64_t inpu
 void Session::start_commit() {
   has_unsaved_inputs_ = has_unstaged_inputs_ = false;
   saved_timer_id_ = last_timer_id_;
+  saved_report_count_ = UINT64_MAX;
   if (!setup_.wait_for_commits) return;
   commit_start_time_ = get_monotonic_time();
   monitor_.commit_time.store(queue_->get_time(), std::memory_order_relaxed);
@@ -423,8 +438,8 @@ void Session::collect_outputs() {
   std::vector<Output>& outputs = runner_->get_context().get_outputs();
   for (Output& output : outputs) {
     if (const auto* order = std::get_if<OrderOutput>(&output.command)) {
-      write_delivered_reports(output.time);
       driver_.handle_order(output.time, *order);
+      write_delivered_reports(output.time);
     } else if (const auto* timer = std::get_if<TimerOutput>(&output.command); timer != nullptr && !timer->is_cancel) {
       if (saved_timer_id_ == last_timer_id_ && driver_.is_timer_saved(*timer)) {
         saved_timer_id_ = timer->timer_id;

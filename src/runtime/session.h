@@ -51,14 +51,16 @@ SessionEnd run_session(const SessionSetup& setup, JournalStore& store, SliceSour
                        CallMonitor& monitor);
 
 enum class DeliveryStop : std::uint8_t {
-  kLimit,         // A report at the barrier would be next, or the input limit is reached.
-  kOutputs,       // They may have moved the barrier.
-  kUnsavedInput,  // The next input needs a commit first.
+  kLimit,          // A report at the barrier would be next, or the input limit is reached.
+  kOutputs,        // They may have moved the barrier.
+  kUnsavedInput,   // The next input has left the queue and needs a commit, which must follow at once.
+  kUnsavedReport,  // The next input is a report that needs a commit. The driver may add further entries first.
 };
 
 class Session {
  public:
-  // Adds an entry of the driver to the stream. It commits before any further input is delivered.
+  // Adds an entry of the driver to the stream. A report or a forecast commits before the first of its reports is
+  // delivered, and any other entry before the next input.
   void add_entry(const SessionEntry& entry);
   // Adds a report of an earlier SavedForecast, which therefore needs no commit of its own.
   void add_saved_report(const ReportInput& report);
@@ -66,6 +68,8 @@ class Session {
   DeliveryStop deliver_saved_inputs(Timestamp barrier, std::uint64_t input_limit = UINT64_MAX);
   // As deliver_saved_inputs, but waits for the commits itself. Returns true for kOutputs.
   bool deliver_inputs(Timestamp barrier, std::uint64_t input_limit = UINT64_MAX);
+  // The delivery time of the first report that needs a commit, or kNever.
+  Timestamp get_unsaved_report_time() const;
   // Starts replicating all entries so far. No input may be delivered before finish_commit, which waits for them.
   void start_commit();
   void finish_commit();
@@ -127,7 +131,8 @@ class Session {
   SliceIndex checkpoint_period_index_ = 0;
   TimerId last_timer_id_ = 0;
   TimerId saved_timer_id_ = 0;
-  const Input* unsaved_input_ = nullptr;  // It has left the queue, and waits for a commit.
+  std::uint64_t saved_report_count_ = UINT64_MAX;  // The reports from this index on need a commit.
+  const Input* unsaved_input_ = nullptr;           // It has left the queue, and waits for a commit.
   Timestamp commit_start_time_ = 0;
   bool has_unsaved_inputs_ = false;
   bool has_unstaged_inputs_ = false;  // They were saved ahead, and only the open record confirms them.

@@ -24,18 +24,24 @@ bool OrderLoop::advance_session() {
     const Timestamp barrier = get_barrier();
     const DeliveryStop stop = session_->deliver_saved_inputs(barrier);
     if (stop == DeliveryStop::kOutputs) continue;
-    if (stop == DeliveryStop::kUnsavedInput) {
+    if (stop == DeliveryStop::kLimit) {
+      if (barrier == kNever) return false;
+      if (confirm_forecast_report()) continue;
+      begin_exchange_at(barrier, barrier);
+    } else if (stop == DeliveryStop::kUnsavedReport && log_.get_first_unanswered_order() != nullptr) {
+      // The reports of these orders can share the commit.
+      begin_exchange_at(session_->get_unsaved_report_time(), kNever);
+    } else {
       request_commit();
-      return true;
     }
-    if (barrier == kNever) return false;
-    if (confirm_forecast_report()) continue;
-    const VenueCheckpoint& position = log_.get_position();
-    const Timestamp watermark =
-        timing_.find_earliest_arrival(position.order_count, barrier, position.last_arrival_time);
-    begin_exchange(std::min(watermark, barrier + kMaxLookahead), plan_forecast(barrier));
     return true;
   }
+}
+
+void OrderLoop::begin_exchange_at(Timestamp time, Timestamp due_time) {
+  const VenueCheckpoint& position = log_.get_position();
+  const Timestamp watermark = timing_.find_earliest_arrival(position.order_count, time, position.last_arrival_time);
+  begin_exchange(std::min(watermark, time + kMaxLookahead), plan_forecast(time), due_time);
 }
 
 Timestamp OrderLoop::get_arrival_time(Timestamp send_time) const {

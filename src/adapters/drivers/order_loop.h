@@ -22,6 +22,8 @@ class OrderLoop : public VenueClient {
   SliceIndex get_feed_slice() const override { return session_->get_queue().get_feed().get_slice_index(); }
   void retain_slices(SliceIndex index) override { session_->get_queue().get_feed().retain_slices(index); }
   bool advance_session();
+  // Requires that the inputs before `time` have been delivered.
+  void begin_exchange_at(Timestamp time, Timestamp due_time);
   Timestamp get_barrier() const;
 
   OrderTiming timing_;

@@ -19,7 +19,7 @@ class ForecastPolicy {
 
   Duration get_duration(Timestamp time) const { return 8 * std::max(mean_order_interval_, time - last_order_time_); }
   // It stays small for a strategy that answers each fill with an order.
-  std::size_t get_max_report_count() const { return 1 + std::max(peak_report_count_ * 3 / 2, 2 * report_count_); }
+  std::size_t get_max_report_count() const { return 2 + std::max(peak_report_count_ * 3 / 2, 2 * report_count_); }
 
  private:
   Timestamp last_order_time_ = 0;

@@ -33,6 +33,8 @@ class Speculation {
   const SessionEntry& get_entry() const { return entry_; }
   // Requires a saved report. The result is valid until the next begin_reports.
   const ReportInput& take_report() { return get_forecast().reports[taken_count_++]; }
+  // Requires a saved report.
+  Timestamp get_next_delivery_time() const { return get_untaken_reports().front().get_delivery_time(); }
   void discard_reports();
   // Whether an earlier worker may have delivered saved reports after the first report_count.
   bool has_recovered_reports(std::uint64_t report_count) const { return report_count < recovered_report_count_; }

@@ -36,6 +36,9 @@ void VenueClient::recover_entry(const SessionEntry& entry) {
 
 void VenueClient::handle_order(Timestamp send_time, const OrderOutput& order) {
   const Timestamp arrival_time = get_arrival_time(send_time);
+  // The order cannot change the reports before its arrival, so they need no step.
+  while (next_report_time_ < arrival_time && confirm_forecast_report()) {
+  }
   log_.add_order({arrival_time, order.message});
   speculation_.confirm_order({arrival_time, order});
 }
@@ -65,7 +68,7 @@ ForecastLimits VenueClient::plan_forecast(Timestamp time) {
   return {forecast_policy_.get_duration(time), forecast_policy_.get_max_report_count()};
 }
 
-void VenueClient::begin_exchange(Timestamp watermark, ForecastLimits forecast_limits) {
+void VenueClient::begin_exchange(Timestamp watermark, ForecastLimits forecast_limits, Timestamp due_time) {
   if (is_predicting()) {
     static Counter& step_count = get_counter("predicted_steps");
     speculation_.confirm_watermark(log_.make_request(watermark).watermark);
@@ -76,7 +79,7 @@ void VenueClient::begin_exchange(Timestamp watermark, ForecastLimits forecast_li
   if (is_predicting() && !speculation_.is_reproducible() && log_.get_first_unanswered_order() != nullptr)
     request_commit();
   set_request(watermark, forecast_limits);
-  save_local_reports();
+  save_local_reports(due_time);
 }
 
 bool VenueClient::begin_prediction() {
@@ -125,7 +128,7 @@ void VenueClient::set_request(Timestamp watermark, ForecastLimits forecast_limit
 
 // Matching a prediction twice would save only one wait for the gateway, so the local venue skips it. It continues from
 // the next checkpoint that no prediction follows.
-void VenueClient::save_local_reports() {
+void VenueClient::save_local_reports(Timestamp due_time) {
   is_local_venue_behind_ |= is_predicting();
   if (local_venue_ == nullptr || is_predicting()) return;
   ExchangeRequest request = *step_.request;
@@ -144,7 +147,7 @@ void VenueClient::save_local_reports() {
     const auto reports = log_.find_new_reports(reply);
     // A reply with a checkpoint needs a commit of its own anyway.
     if (!reports || !reply.state.empty()) return;
-    if (save_reports(*reports, reply)) request_commit();
+    if (save_reports(*reports, reply) && speculation_.get_next_delivery_time() <= due_time) request_commit();
   } catch (const HaltError&) {
     // Only the venue's reply and the delivered feed may halt a session, so nothing else may read ahead any more.
     local_venue_ = nullptr;

@@ -50,8 +50,9 @@ class VenueClient : public SessionDriver {
 
   // Returns the forecast_limits for an exchange that the session needs at `time`.
   ForecastLimits plan_forecast(Timestamp time);
-  // Makes the pending step send the unanswered orders. Its reply adds the new reports to the session.
-  void begin_exchange(Timestamp watermark, ForecastLimits forecast_limits = {});
+  // Makes the pending step send the unanswered orders. Its reply adds the new reports to the session. The step
+  // also commits the local venue's reports, if the first is delivered by due_time.
+  void begin_exchange(Timestamp watermark, ForecastLimits forecast_limits = {}, Timestamp due_time = kNever);
   // Makes the pending step save the next predicted orders and have them matched. Returns false if none are due.
   bool begin_prediction();
   void request_commit() { step_.needs_commit = true; }
@@ -73,7 +74,7 @@ class VenueClient : public SessionDriver {
   void start_predictor();
   void withdraw_prediction();
   void set_request(Timestamp watermark, ForecastLimits forecast_limits, bool is_prediction_new = false);
-  void save_local_reports();
+  void save_local_reports(Timestamp due_time);
   bool save_reports(std::span<const Report> new_reports, const ExchangeReply& reply);
   void add_saved_report();
   bool is_predicting() const { return speculation_.get_prediction().is_active(); }

@@ -48,7 +48,7 @@ QueuePosition InputQueue::get_position() {
   return position;
 }
 
-const Input* InputQueue::take_input(Timestamp barrier) {
+const Input* InputQueue::take_input(Timestamp barrier, std::uint64_t max_report_count) {
   barrier = std::min(barrier, kNever - 1);
   apply_timer_commands();
   const Timestamp report_time = get_report_time();
@@ -57,7 +57,8 @@ const Input* InputQueue::take_input(Timestamp barrier) {
     if (feed_.has_event()) return &(input_ = take_feed_event(time));
     feed_.load_next_slice();
   }
-  if (report_time <= std::min(barrier, timer_time)) return &(input_ = take_report());
+  if (report_time <= std::min(barrier, timer_time))
+    return position_.report_count < max_report_count ? &(input_ = take_report()) : nullptr;
   return timer_time < barrier ? &(input_ = take_timer(timer_time)) : nullptr;
 }
 

@@ -24,8 +24,9 @@ class InputQueue {
   // The command takes effect after output.input_count inputs.
   void add_timer_command(const Output& output);
 
-  // Returns the next input, or nullptr if a new report with the delivery time `barrier` would precede it.
-  const Input* take_input(Timestamp barrier);
+  // Returns the next input, or nullptr if a new report with the delivery time `barrier` would precede it, or if it
+  // is a report beyond the first max_report_count.
+  const Input* take_input(Timestamp barrier, std::uint64_t max_report_count = UINT64_MAX);
 
   // Returns up to max_count of the inputs that take_input would return next, with `digest` as that of the earlier ones.
   // It may have no events even if a feed event is next. Otherwise at least one can be consumed.

@@ -7,7 +7,7 @@ namespace {
 
 TEST(ForecastPolicy, SavesManyReportsOnlyWhileTheStrategyLetsThemPass) {
   ForecastPolicy policy;
-  EXPECT_EQ(policy.get_max_report_count(), 1U);
+  EXPECT_EQ(policy.get_max_report_count(), 2U);
   policy.record_passive_reports(50);
   EXPECT_GT(policy.get_max_report_count(), 50U);
   policy.record_exchange_with_orders(kSecond);
@@ -16,7 +16,7 @@ TEST(ForecastPolicy, SavesManyReportsOnlyWhileTheStrategyLetsThemPass) {
     policy.record_passive_reports(1);
     policy.record_exchange_with_orders(time);
   }
-  EXPECT_EQ(policy.get_max_report_count(), 2U);
+  EXPECT_EQ(policy.get_max_report_count(), 3U);
 }
 
 TEST(ForecastPolicy, LooksFurtherAheadTheLongerASessionIsIdle) {
