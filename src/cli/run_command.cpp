@@ -131,6 +131,10 @@ class ParityJob {
     observer.on_configuration = [this](const Deployment& deployment) {
       // A batch has only some of the sessions.
       if (!layout_.batch) follow_portfolio(deployment);
+      // A cluster's first verdicts come early anyway. On the wall clock, the load would change the delays of `live`.
+      if (deployment.get_configuration().is_tape_journalled && archive_.get_record().cluster_file.empty() &&
+          archive_.get_spec().clock == ClockMode::kVirtual)
+        evaluator_.start_feed_check();
     };
     observer.on_finish = [this](std::function<void()> release_run) { release_run_ = std::move(release_run); };
     return run_cluster(archive_, layout_, arguments_.values.at("--abandon-disk"), observer);

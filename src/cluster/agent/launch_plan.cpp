@@ -13,7 +13,8 @@ void LaunchPlan::update_machines(const Configuration& configuration) {
 std::vector<double> LaunchPlan::sum_planned_loads() const {
   std::vector<double> loads = sum_loads(setup.topology, planned_machines, setup.machines.size());
   for (MachineIndex machine = 0; machine < loads.size(); ++machine) {
-    if (setup.machines[machine].is_absent) loads[machine] = std::numeric_limits<double>::infinity();
+    const MachineSpec& spec = setup.machines[machine];
+    loads[machine] += spec.is_absent ? std::numeric_limits<double>::infinity() : spec.other_load;
   }
   return loads;
 }

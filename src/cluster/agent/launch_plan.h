@@ -21,7 +21,8 @@ struct LaunchPlan {
 
   // Makes setup.machines and `agents` match the configuration.
   void update_machines(const Configuration& configuration);
-  // By machine, of the first placement. That of an absent machine is infinite, so that it is no relay.
+  // By machine, of the first placement and the other runs. That of an absent machine is infinite, so that it is no
+  // relay.
   std::vector<double> sum_planned_loads() const;
   // Its ports are 0 while the node has none.
   NodeAddress get_address(const NodeAssignment& node) const;

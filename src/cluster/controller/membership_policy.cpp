@@ -26,8 +26,9 @@ void add_voters(ConfigurationDraft& draft, std::vector<MachineIndex> candidates,
   const FailureDomains domains(draft.setup.machines);
   while (draft.voters.size() < voter_count) {
     draft.voters.push_back(std::ranges::min(candidates, {}, [&](MachineIndex machine) {
-      return std::tuple<DomainOverlap, bool, double>(domains.count_overlap(machine, draft.voters), has_replica[machine],
-                                                     loads[machine] / draft.setup.machines[machine].core_count);
+      return std::tuple<DomainOverlap, bool, double>(
+          domains.count_overlap(machine, draft.voters), has_replica[machine],
+          (draft.setup.machines[machine].other_load + loads[machine]) / draft.setup.machines[machine].core_count);
     }));
     std::erase(candidates, draft.voters.back());
   }

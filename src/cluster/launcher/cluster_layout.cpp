@@ -1,6 +1,8 @@
 #include "cluster/launcher/cluster_layout.h"
 
+#include "base/hash.h"
 #include "base/log.h"
+#include "cluster/agent/platform.h"
 #include "cluster/agent/remote_machine.h"
 #include "cluster/launcher/cluster_file_change.h"
 #include "cluster/launcher/fault_schedule.h"
@@ -47,6 +49,13 @@ ClusterFile confine_cluster(ClusterFile cluster, const std::vector<std::string>&
   return cluster;
 }
 
+// Runs that start together cannot see each other's loads, and would all choose the same relays and voters. This adds
+// less than any node's load, so it only breaks ties.
+void randomize_ties(std::vector<MachineSpec>& machines) {
+  Random random(get_platform().draw_random_bits());
+  for (MachineSpec& machine : machines) machine.other_load += random.draw_fraction();
+}
+
 ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& cluster_file, const Path& run_directory,
                                     const MachineChoice& choice) {
   ClusterFile cluster = load_cluster_file(cluster_file);
@@ -75,6 +84,7 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
   }
   auto [topology, placement] =
       plan_layout(spec, kind, confine_cluster(cluster, choice.start_names, stored.machines), profile, stored.machines);
+  if (!choice.start_names.empty()) randomize_ties(cluster.machines);
   return {.cluster = std::move(cluster),
           .topology = std::move(topology),
           .placement = std::move(placement),

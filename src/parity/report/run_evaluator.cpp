@@ -10,6 +10,8 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "base/parallel.h"
+#include "book/selection_union.h"
+#include "io/scheduling.h"
 #include "parity/report/run_results.h"
 #include "parity/report/run_verdicts.h"
 #include "parity/report/saved_results.h"
@@ -210,12 +212,29 @@ RunEvaluator::RunEvaluator(const RunArchive& archive, const StoredOutcome* previ
 
 RunEvaluator::~RunEvaluator() { queue_->close_queue(true); }
 
+void RunEvaluator::open_running_reader() {
+  const RunArchive archive = open_archive_();
+  running_reader_ = std::make_shared<const RunReader>(archive);
+  threads_.emplace_back([queue = queue_, archive] { queue->find_tape_end(archive); });
+}
+
+void RunEvaluator::start_feed_check() {
+  if (running_reader_) return;
+  open_running_reader();
+  const SymbolSelection selection = unite_selections(
+      archive_.get_spec().strategies, [](const StrategySpec& strategy) { return strategy.sim.strategy.symbols; });
+  feed_checker_ = std::jthread([run = running_reader_, selection] {
+    set_thread_class(ThreadClass::kBulk);
+    try {
+      run->is_feed_sealed(selection);
+    } catch (const std::exception& error) {
+      log_error("the feed cannot be verified: {}", error.what());  // The verdicts that read it report that too.
+    }
+  });
+}
+
 void RunEvaluator::start_strategy(std::size_t strategy_index, const Delegate& delegate) {
-  if (!running_reader_) {
-    const RunArchive archive = open_archive_();
-    running_reader_ = std::make_shared<const RunReader>(archive);
-    threads_.emplace_back([queue = queue_, archive] { queue->find_tape_end(archive); });
-  }
+  if (!running_reader_) open_running_reader();
   queue_->add_strategy(strategy_index, delegate);
   if (threads_.size() <= (delegate ? kMaxDelegatingThreadCount : count_verdict_threads(*running_reader_)))
     threads_.emplace_back([queue = queue_, run = running_reader_] { queue->evaluate_waiting_strategies(*run); });
@@ -226,6 +245,7 @@ void RunEvaluator::discard_results() { queue_->discard_results(); }
 void RunEvaluator::wait_for_started_strategies() {
   queue_->close_queue(false);
   threads_.clear();
+  feed_checker_ = {};
   running_reader_.reset();
 }
 

@@ -16,6 +16,9 @@ class RunEvaluator {
   RunEvaluator& operator=(const RunEvaluator&) = delete;
   ~RunEvaluator();
 
+  // Verifies the strategies' feed and indexes the journal on another thread, so that less work follows the last seal.
+  // Requires that the feed is sealed. Later calls have no effect.
+  void start_feed_check();
   // Evaluates the strategy on another thread, and appends the result to verdicts.jsonl. Requires that the feed is
   // sealed. `delegate` may be empty. If it throws, the strategy is postponed.
   void start_strategy(std::size_t strategy_index, const Delegate& delegate = {});
@@ -36,12 +39,15 @@ class RunEvaluator {
  private:
   class Queue;
 
+  void open_running_reader();
+
   const RunArchive& archive_;
   const StoredOutcome* previous_;
   std::function<RunArchive()> open_archive_;
   std::shared_ptr<Queue> queue_;
   std::shared_ptr<const RunReader> running_reader_;
   std::vector<std::jthread> threads_;
+  std::jthread feed_checker_;
 };
 
 }  // namespace lomond

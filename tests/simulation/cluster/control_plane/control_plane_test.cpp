@@ -401,6 +401,21 @@ TEST_F(ControlPlaneTest, LateMachineDelaysTheStartOnlyBriefly) {
   EXPECT_GE(unjoined_count, 8);
 }
 
+TEST_F(ControlPlaneTest, RunsOnPartsOfAClusterChooseOtherControllers) {
+  std::set<MachineIndex> controllers;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SimulatedDeployment deployment(seed, 100, 4);
+    deployment.run.record_count = 20;
+    for (std::size_t machine = 1; machine <= 4; ++machine)
+      deployment.choice.start_names.push_back(deployment.agents[machine].host.name);
+    ASSERT_EQ(deployment.run_command(), Outcome::kFinished) << deployment.failure;
+    for (const NodeAssignment& node : deployment.configuration.nodes)
+      EXPECT_TRUE(node.machine <= 4 || node.machine == kNoMachine);
+    controllers.insert(deployment.configuration.voters.front());
+  }
+  EXPECT_GE(controllers.size(), 4);
+}
+
 // The highest values of any machine or the launcher.
 struct PeakTraffic {
   std::size_t connection_count = 0;

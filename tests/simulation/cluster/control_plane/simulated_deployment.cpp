@@ -163,7 +163,7 @@ void SimulatedDeployment::launch_run() {
   const Timestamp command_time = network.get_time();
   RunSpec spec = load_run_spec(get_path("run.toml"), {});
   ClusterLayout layout = find_or_prepare_layout(spec, RunKind::kParity, get_path("cluster.toml"), get_path("output"),
-                                                {}, !abandoned_disks.empty());
+                                                choice, !abandoned_disks.empty());
   attachment_count += layout.running_launch != 0 ? 1 : 0;
   layout.settings = settings;
   layout.check_replica_files = [](NodeIndex) { return journal::FileCheck(); };

@@ -57,6 +57,7 @@ class SimulatedDeployment final : Platform {
   SimulatedHost& launcher_host;
   std::deque<Agent> agents;
   ControlSettings settings;
+  MachineChoice choice;
   std::vector<std::string> abandoned_disks;
   Duration time_limit = 600 * kSecond;
 
