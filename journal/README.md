@@ -149,6 +149,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [ranking](decisions/ranking.md) | How is `environment` ranked? | By ratios of `live` to `sim` | Blind: 11 of 15 defects in the first 10 of 300 |
 | [verdict-speed](measurements/verdict-speed.md) | What delays the last verdict? | The largest strategy | Longest thread 1.19 to 0.40 s |
 | [verify-speed](measurements/verify-speed.md) | Why was `verify` slow? | Each session built its books | 6.8-9.2 to 2.1-2.4 CPU seconds |
+| [remote-exports](measurements/remote-exports.md) | What limits an export from a cluster? | One request at a time | The feed 8.9 to 3.6 s |
 | [verify-and-export](measurements/verify-and-export.md) | What limits them on a large night? | Formatting rows; `verify` has no single gap | `export` 2.6 to 0.85 s |
 | [production-import](decisions/production-import.md) | Does the simulator agree with a real session? | Its orders run on a cleaned tape | |
 | [firm-portfolio](decisions/firm-portfolio.md) | What do all strategies do together? | Their reports are merged while the run runs | 42% of the filled shares did not exist for all |

@@ -40,6 +40,20 @@ advances it, so its venue checkpoints do, less the longest delay of 60 s. The an
 Runs in batches and on the wall clock are analyzed afterwards. With 60 strategies at scale 0.02, the command ended 0.2 s after the last verdict, where the analysis alone takes 0.76 s; one run on a loaded machine.
 The [full night on 131 small machines](../measurements/night-profiles.md) ended 1.3 s after its last verdict, which is 0.1%.
 
+## The follower's memory
+
+The launcher of a full night on 500 machines had 3.8 GB after 510 s. The follower waits for the slowest session, so every other stream has a full prefetch, and each of its seven stores stayed connected to every group that a stream had used.
+A heap profile at scale 0.05, on 22 machines with 22 groups, peaked at 482 MB with 794 MB resident:
+
+| Allocation | MB | Its bound on a full night with 166 groups |
+|---|---|---|
+| Prefetched records | 218 | 1.5 MB for each of 300 sessions, and 16 MB for each of the feed's groups |
+| Images of three slices | 135 | They follow the slice size |
+| Input buffers | 39 | 1 MB for each of up to 3,500 connections, because a buffer doubles until a reply of 512 KiB fits, and never shrinks |
+
+The third row is inferred for the full night, not measured there. Commit 7579f9fa reads 32 KiB at a time and closes the groups without a reader. The counter `peak_memory_kib.launcher` shows the result:
+417 and 447 MiB at scale 0.05 on 6 and 12 machines, with the verdicts. **Failed:** reproducing it with 100 machines as processes on 12 loaded cores, which lost each other's heartbeats.
+
 ## Not built
 
 - Tape orders at a cross's price are not deducted from its shares, and on-open and on-close orders are not checked for self-crosses.

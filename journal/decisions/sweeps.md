@@ -36,6 +36,8 @@ after 111 s, but a commit took 5.9 ms on saturated machines while others waited.
 **The questions for a fifth of those machines:** what does a run cost on 4, 6 and 12 of them, which is about its share if all 20 run at once? And where does the launcher's memory go when it follows a hundred groups?
 On one shared machine, 100 machines as processes lose each other's heartbeats.
 
+**The question for 52 machines:** with eight runs at once, relays and the later seeds' copies, what is left between a run alone on its share and the sweep's end?
+
 ## Not mixing inputs
 
 The first design skipped finished runs, which would have shown old results after an edit of a strategy. Each run's command is now repeated, and a refused run's summary is not read. Runs that have not

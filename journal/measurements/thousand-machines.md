@@ -28,6 +28,19 @@ CPU time in the [simulation](../decisions/control-plane-simulation.md) with 1,00
 
 The last was cubic: each poll asked for each machine whether one of its replicas had stalled, and counted the replicas in the loop's condition. A poll took about a second, of which a real launcher has at least one.
 
+## One late machine
+
+In the simulation with 100 machines and 20 strategies, one machine pauses for 30 s at each step of the start. Cells are seconds until all nodes are ready.
+
+| It pauses | Limit of the wait before | Now |
+|---|---|---|
+| Before the core counts | 2 s, and 1.5 s more because it had no load and so became a relay | 0.9; 1.5 if it is the relay of that query |
+| Before the query or the join | 3 s; 10 s | 0.9 |
+| After it has joined | Only its own nodes wait, until the controller moves them | 3.4 |
+
+A new run now waits 0.5 s, plus twice the time that the others needed, for one machine in fifty. A resumed run waits as before, because a late machine may have its journal.
+**Wrong guess:** that shortening the timeouts was enough. The first case still took 3.2 s, because of the relay.
+
 ## What else delayed the start
 
 | Cause | Change |

@@ -71,3 +71,22 @@ omits a member that was set early and is read at the close, both lose it and agr
 never loaded one can show that. A moved replay can therefore only get faster by cheaper events and more machines.
 
 A task still makes two round trips for each partition of its first slice, one partition after another.
+
+## The last seconds of a local night
+
+At e8846b8c, a full night on 32 cores took 9 s after its last seal. All its sessions end together, and `diff` of the stored run took 8 s, so the time is CPU time.
+A profile of `diff` at scale 0.2 with seed 4602, on a quiet VM with 8 cores:
+
+| Part | Share |
+|---|---|
+| The three scans. Of these, decoding has 26 points, hashing re-encoded entries 14, and reading 8 | 57% |
+| Books for the context, which do not grow with the day | 20% |
+| Second passes for the first differing order and fill | 17% |
+
+The second passes read to the end if all orders were equal, or if a fill had no later counterpart. The scan now keeps a digest of the orders, and how far the fills' identifiers and times ever step back, which ends both searches exactly.
+Reports are hashed without being encoded. Three alternating runs took **34.8, 33.4 and 31.3 CPU seconds before, and 26.9, 25.8 and 26.7 after**, with equal JSON. The two changes were not measured apart.
+**Rejected:** a multiplicative hash of the fields instead of XXH3. Those runs had it, and a single run with XXH3 took 26.9 s too.
+
+In the night itself on those 8 cores, the last verdict followed the last seal by 4.6 s. During the first second, two or three cores indexed the running replicas and verified the feed. That now starts when the feed is sealed, 13 s earlier there.
+
+**Not built:** scanning the streams while they grow. It moves about 110 CPU seconds into a night whose cores are busy, and adds the replicas' work of serving three streams for each strategy.
