@@ -14,7 +14,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [order-loop](decisions/order-loop.md) | Who saves the venue's state? | Only the worker | Two serial commits are 35% slower |
 | [overlapped-commit](decisions/overlapped-commit.md) | Must a commit follow the exchange? | No, a saved forecast overlaps them. **Partly superseded** by [compact-records](decisions/compact-records.md) | Before: 325 + 877 us |
 | [predicted-orders](decisions/predicted-orders.md) | Can a session avoid a commit per step? | Yes, with predicted orders | Before: 40 minutes for 5 M steps |
-| [predicted-nights](decisions/predicted-nights.md) | What limits a full night with predictors? | The books of the widest strategies, which now reserve machines | Before: 45 s for 5% |
+| [predicted-nights](decisions/predicted-nights.md) | What limits a full night with predictors? | The widest strategies, which now reserve machines, and the nondeterministic ones, whose neighbours leave | Before: 45 s for 5% |
 | [step-cost](decisions/step-cost.md) | Can steps be fewer? | Longer forecasts | 3.9% fewer |
 | [private-overlays](decisions/private-overlays.md) | How do sessions share a book? | An immutable book with overlays | 430-440 ns per exchange |
 | [multi-version-book](decisions/multi-version-book.md) | How is a past book read? | An indexed image per slice | 91-124 ns against 888-934 |
@@ -116,6 +116,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [backtest-speed](measurements/backtest-speed.md) | What limits a backtest? | Books and copying | 2.9 to 5.4 M messages/s at 6254d13 |
 | [wall-clock](decisions/wall-clock.md) | How does `live` sustain 4 M messages/s? | Feed shards and several relays | Feed p50 5.8 ms, p99 17 ms |
 | [many-machines](decisions/many-machines.md) | How are nodes placed? | All paths on each worker. **Partly superseded** by [feed-distribution](decisions/feed-distribution.md) | |
+| [predicted-night-profiles](measurements/predicted-night-profiles.md) | Where does a night with predictors spend its time? | The profiles of its full nights | |
 | [small-machines](measurements/small-machines.md) | Is a night faster on 132 machines than on 36? | No; the slowest link of a busy session sets the pace | 78 to 94 s against 81 to 87 s |
 | [one-machine-6e18345](measurements/one-machine-6e18345.md) | Is one machine faster than at 25c739a? | Only with few cores or few steps. Its figures are superseded | Full nights of 465 to 513 s |
 | [commit-hops](measurements/commit-hops.md) | Where does a commit wait? | Half of its time for the cores of relays and replicas | Six cores instead of four: 2 to 19% less time |

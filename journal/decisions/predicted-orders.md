@@ -189,7 +189,7 @@ Of `live`'s 9.1 to 9.6 s, it computes or waits for its predictor for 4.1, and wa
 
 The target of 300 s for a full night would be 15 s here, so it is **not met**. The next step is to give each wide session a machine of its own when the run has predictors, because steps then no longer set the pace.
 
-**Not built.** A `SavedPrediction` stores 32 bytes per order, where a compact entry has 8. The gateway encodes a prediction's result in one turn. The planner and the scheduler know nothing of predictors.
+[predicted-nights](predicted-nights.md) continues with the full night.
 
 ## Wrong guesses
 
