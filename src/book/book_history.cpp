@@ -126,7 +126,13 @@ BookOrder BookHistory::get_order(OrderIndex index, BookVersion version) const {
   BookOrder order = sections_.orders.get_elements(image_)[index];
   const std::span<const std::uint32_t> offsets = sections_.change_offsets.get_elements(image_);
   const auto changes = sections_.changes.get_elements(image_).first(offsets[index + 1]).subspan(offsets[index]);
-  const auto later_change = std::ranges::lower_bound(changes, version, {}, &OrderChange::event_index);
+  auto later_change = changes.begin();
+  if (index < kFirstOrderSlot) {
+    later_change += sections_.front_changes.get_elements(image_)[version / kEventsPerBlock][index];
+    while (later_change != changes.end() && later_change->event_index < version) ++later_change;
+  } else {
+    later_change = std::ranges::lower_bound(changes, version, {}, &OrderChange::event_index);
+  }
   if (later_change != changes.begin()) {
     order.shares = std::prev(later_change)->shares;
     order.next = std::prev(later_change)->next;
@@ -181,6 +187,21 @@ inline Priority BookHistory::get_fill_threshold(Side side, std::uint32_t event_i
 // Node 1 is the root, node n has the children 2n and 2n + 1, and the second half of the array holds the blocks.
 std::size_t BookHistory::get_threshold_tree_size(std::size_t event_count) {
   return event_count == 0 ? 0 : 2 * std::bit_ceil((event_count + kEventsPerBlock - 1) / kEventsPerBlock);
+}
+
+std::size_t BookHistory::get_front_change_count(std::size_t event_count) { return event_count / kEventsPerBlock + 1; }
+
+void BookHistory::write_front_changes(std::span<SideChangeIndices> blocks) const {
+  const std::span<const std::uint32_t> offsets = sections_.change_offsets.get_elements(image_);
+  const std::span<const OrderChange> changes = sections_.changes.get_elements(image_);
+  std::ranges::fill(blocks, SideChangeIndices{});
+  for (const std::size_t side : {0, 1}) {
+    for (const OrderChange& change : changes.first(offsets[side + 1]).subspan(offsets[side])) {
+      const std::size_t next_block = change.event_index / kEventsPerBlock + 1;
+      if (next_block < blocks.size()) ++blocks[next_block][side];
+    }
+    for (std::size_t block = 1; block < blocks.size(); ++block) blocks[block][side] += blocks[block - 1][side];
+  }
 }
 
 // Half of all events are passive adds, which neither find nor leave the book locked, crossed or halted. Their threshold
@@ -268,6 +289,7 @@ std::uint32_t BookHistory::find_fill_event(Side side, Priority priority, std::ui
     const auto block_begin = static_cast<std::uint32_t>(node - first_leaf) * kEventsPerBlock;
     const std::uint32_t block_end = std::min(block_begin + kEventsPerBlock, get_last_version());
     index = std::max(index, block_begin);
+    __builtin_prefetch(&sections_.front_changes.get_elements(image_)[node - first_leaf]);
     for (std::uint32_t mask = find_candidates(side, priority, index, block_end); mask != 0; mask &= mask - 1) {
       if (is_fill_event(side, priority, index + std::countr_zero(mask))) return index + std::countr_zero(mask);
     }

@@ -28,6 +28,7 @@ constexpr bool are_locked_or_crossed(std::uint32_t bid_price, std::uint32_t ask_
 //
 // Each event has a fill threshold per side: it would fill a resting order that is not on the tape if and only if that
 // order's priority exceeds the threshold. A binary tree holds the minimum thresholds of blocks of events.
+// The front of a side changes often, so each block also has the index of the first change of each sentinel from it on.
 class BookHistory {
  public:
   // Throws Error if `image` has no book index for `locate`.
@@ -101,7 +102,9 @@ class BookHistory {
   }
 
   static std::size_t get_threshold_tree_size(std::size_t event_count);
-  // Computes the threshold tree from the other sections.
+  static std::size_t get_front_change_count(std::size_t event_count);
+  // Each computes its section from the others, in this order.
+  void write_front_changes(std::span<SideChangeIndices> blocks) const;
   void write_threshold_tree(std::span<SideThresholds> tree) const;
 
  private:

@@ -10,7 +10,7 @@
 
 namespace lomond {
 
-inline constexpr std::uint32_t kImageVersion = 5;
+inline constexpr std::uint32_t kImageVersion = 6;
 
 // An array at a byte offset from the start of the image.
 template <typename Element>
@@ -54,7 +54,8 @@ struct Priority {
   auto operator<=>(const Priority&) const = default;
 };
 
-using SideThresholds = std::array<Priority, 2>;  // Indexed by Side.
+using SideThresholds = std::array<Priority, 2>;          // Indexed by Side.
+using SideChangeIndices = std::array<std::uint32_t, 2>;  // Indexed by Side.
 
 // In an image without a book index, only `events`, `keys` and `ranks` have elements.
 struct InstrumentSections {
@@ -69,6 +70,7 @@ struct InstrumentSections {
   Section<OrderReduction> reductions;        // By event index. Unused entries at the end have the default value.
   Section<std::uint32_t> cross_indices;      // Of the kAuctionTrade events, ascending.
   Section<SideThresholds> threshold_tree;    // See BookHistory.
+  Section<SideChangeIndices> front_changes;  // See BookHistory.
   Section<CrossExecution> cross_executions;  // MatchingNotes, as of the start of the slice.
   Section<TapeKey> half_cent_key;            // One element: MatchingNotes, as of the end of the slice.
   // Derived from `statuses`, so that matching rarely loads them.

@@ -80,7 +80,9 @@ void write_indexed_sections(Instrument& instrument, MessageBatch messages, std::
   std::ranges::copy(notes.cross_executions, sections.cross_executions.get_elements(image).begin());
   instrument.history.write_history(instrument.book, messages, sections, image);
   sections.half_cent_key.get_elements(image)[0] = notes.half_cent_key;
-  BookHistory(image, instrument.locate).write_threshold_tree(sections.threshold_tree.get_elements(image));
+  const BookHistory history(image, instrument.locate);
+  history.write_front_changes(sections.front_changes.get_elements(image));
+  history.write_threshold_tree(sections.threshold_tree.get_elements(image));
 }
 
 }  // namespace
@@ -284,6 +286,7 @@ class PartitionNormalizer::Implementation {
     sections.reductions = layout.add_section<OrderReduction>(instrument.growth.max_reduction_count);
     sections.cross_indices = layout.add_section<std::uint32_t>(instrument.cross_indices.size());
     sections.threshold_tree = layout.add_section<SideThresholds>(BookHistory::get_threshold_tree_size(event_count));
+    sections.front_changes = layout.add_section<SideChangeIndices>(BookHistory::get_front_change_count(event_count));
     sections.cross_executions = layout.add_section<CrossExecution>(instrument.book.get_notes().cross_executions.size());
     sections.half_cent_key = layout.add_section<TapeKey>(1);
     sections.has_short_sale_restriction =
