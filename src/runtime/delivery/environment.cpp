@@ -21,26 +21,32 @@ std::uint64_t derive_source_key(const SessionConfig& config, std::string_view so
   return hash_bytes(to_bytes(source), hash_bytes(to_bytes(config.get_delay_name()), config.environment_seed));
 }
 
-// Returns the least of a block of draws. The compiler vectorizes the loop.
-[[gnu::always_inline]] inline std::uint64_t find_min_draw(std::uint64_t key, std::uint64_t first_counter) {
-  std::uint64_t minimum = UINT64_MAX;
-  for (std::uint64_t offset = 0; offset < kFeedDelayBlockSize; ++offset) {
-    minimum = std::min(minimum, draw_random(key, first_counter + offset));
-  }
-  return minimum;
+// Returns whether the upper 63 bits of any draw of a block are below `threshold`. The compiler vectorizes the loop.
+[[gnu::always_inline]] inline bool has_low_draw(std::uint64_t key, std::uint64_t first_counter,
+                                                std::uint64_t threshold) {
+  constexpr std::uint64_t kKeyStep = 0x9E3779B97F4A7C15;
+  static_assert(draw_random(kKeyStep, 0) == draw_random(0, 1));
+  std::uint64_t differences = 0;
+  key += first_counter * kKeyStep;
+  for (std::size_t count = 0; count < kFeedDelayBlockSize; ++count, key += kKeyStep)
+    differences |= (draw_random(key, 0) >> 1) - threshold;
+  return differences >> 63 != 0;
 }
 
-#ifdef __x86_64__
-[[gnu::target("avx512dq")]] std::uint64_t find_min_draw_with_avx512(std::uint64_t key, std::uint64_t first_counter) {
-  return find_min_draw(key, first_counter);
+[[gnu::target("avx512dq")]] bool has_low_draw_with_avx512(std::uint64_t key, std::uint64_t first_counter,
+                                                          std::uint64_t threshold) {
+  return has_low_draw(key, first_counter, threshold);
 }
-#endif
 
-std::uint64_t dispatch_min_draw(std::uint64_t key, std::uint64_t first_counter) {
-#ifdef __x86_64__
-  if (__builtin_cpu_supports("avx512dq")) return find_min_draw_with_avx512(key, first_counter);
-#endif
-  return find_min_draw(key, first_counter);
+[[gnu::target("avx2")]] bool has_low_draw_with_avx2(std::uint64_t key, std::uint64_t first_counter,
+                                                    std::uint64_t threshold) {
+  return has_low_draw(key, first_counter, threshold);
+}
+
+bool has_low_draw_on_any_cpu(std::uint64_t key, std::uint64_t first_counter, std::uint64_t threshold) {
+  if (__builtin_cpu_supports("avx512dq")) return has_low_draw_with_avx512(key, first_counter, threshold);
+  if (__builtin_cpu_supports("avx2")) return has_low_draw_with_avx2(key, first_counter, threshold);
+  return has_low_draw(key, first_counter, threshold);
 }
 
 }  // namespace
@@ -95,7 +101,7 @@ InputDelays::InputDelays(const SessionConfig& config)
 void InputDelays::draw_feed_delays(std::uint64_t first_sequence) {
   if (is_feed_timed_) return;
   if (!std::exchange(is_block_constant_, feed_.is_constant())) feed_.draw_delays(first_sequence, feed_delays_);
-  if (loss_threshold_ == 0 || !is_loss(dispatch_min_draw(loss_key_, first_sequence))) return;
+  if (loss_threshold_ == 0 || !has_low_draw_on_any_cpu(loss_key_, first_sequence, loss_threshold_)) return;
   is_block_constant_ = false;
   for (std::uint64_t sequence = first_sequence; Duration & delay : feed_delays_) {
     if (is_loss(draw_random(loss_key_, sequence))) delay += recovery_.draw_delay(sequence, 0);
