@@ -445,7 +445,7 @@ TEST(SessionSimulation, VenueReleasesAPredictedReportOnlyForTheEqualOrder) {
     return venue.exchange_orders({&start, {}, 0, {}, orders, kOpeningTime + kSecond});
   };
   const auto send_order = [&](std::size_t index) {
-    return venue.exchange_orders({nullptr, {&orders[index], 1}, kOpeningTime, kSecond});
+    return venue.exchange_orders({nullptr, {&orders[index], 1}, kOpeningTime, {kSecond}});
   };
 
   EXPECT_EQ(predict_orders()->get_predicted_reports().size(), orders.size());
