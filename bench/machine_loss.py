@@ -94,6 +94,14 @@ def list_process_tree(pid: int) -> list[int]:
     return pids
 
 
+def move_controller_to_worker(cluster: NamespaceCluster, run_directory: Path) -> None:
+    """The first controller is on the launcher's machine, without which the night has no result."""
+    cluster.agents[LAUNCHER].send_signal(signal.SIGSTOP)
+    while read_status(cluster.program, run_directory)["controller"] == f"{SUBNET}.{LAUNCHER}":
+        time.sleep(0.1)
+    cluster.agents[LAUNCHER].send_signal(signal.SIGCONT)
+
+
 def choose_victims(arguments: argparse.Namespace, workers: list[int], run_directory: Path) -> list[int]:
     if arguments.lose_zone:
         return [number for number in workers if number % ZONE_COUNT == 0]
@@ -132,6 +140,8 @@ def run_with_fault(arguments: argparse.Namespace, night_options: list[str], stac
         [*cluster.prefixes[LAUNCHER][:3], BENCH_DIRECTORY / "night.py", "--cluster", cluster.cluster_file,
          "--program", arguments.program, "--directory", directory / "night", *night_options]))
     stack.callback(night.terminate)
+    if arguments.lose_node == "controller":
+        move_controller_to_worker(cluster, wait_for_progress(arguments.program, directory / "night", arguments.at / 4))
     run_directory = wait_for_progress(arguments.program, directory / "night", arguments.at)
     FAULTS[arguments.fault](cluster, choose_victims(arguments, workers, run_directory))
     if arguments.replace:
