@@ -96,16 +96,18 @@ void choose_replacements(ConfigurationDraft& draft) {
   for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
     if (!needs_replacement(draft.machines[machine])) continue;
     const std::vector<NodeIndex> nodes = draft.list_stateless_nodes(machine);
-    const auto candidate = std::ranges::find_if(candidates, [&](MachineIndex other) {
-      const MachineSpec& spec = draft.setup.machines[other];
-      return std::ranges::all_of(nodes, [&](NodeIndex index) {
-        const Role role = draft.get_spec(index).role;
-        return role != Role::kHost || spec.has_role(role);
-      });
+    const bool has_host =
+        std::ranges::any_of(nodes, [&](NodeIndex index) { return draft.get_spec(index).role == Role::kHost; });
+    std::vector<MachineIndex> suitable = candidates;
+    std::erase_if(suitable,
+                  [&](MachineIndex other) { return has_host && !draft.setup.machines[other].has_role(Role::kHost); });
+    if (nodes.empty() || suitable.empty()) continue;
+    // Its replicas can then follow too.
+    const MachineIndex replacement = std::ranges::max(suitable, {}, [&](MachineIndex other) {
+      return draft.setup.machines[other].zone == draft.setup.machines[machine].zone;
     });
-    if (nodes.empty() || candidate == candidates.end()) continue;
-    draft.machines[machine].replacement = *candidate;
-    candidates.erase(candidate);
+    draft.machines[machine].replacement = replacement;
+    std::erase(candidates, replacement);
   }
 }
 

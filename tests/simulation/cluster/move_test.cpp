@@ -199,6 +199,16 @@ TEST(MoveTest, GivesEachLeavingMachinesHostsToOneNewMachine) {
   EXPECT_EQ(launch.get_latest().counters.sessions_handed_over, 8);
 }
 
+TEST(MoveTest, PrefersAReplacementInTheSameZone) {
+  SimulatedLaunch launch(1, 4, 3);
+  const MachineIndex expected_machine = kFirstWorker + 5;
+  launch.setup.machines[kFirstWorker].zone = launch.setup.machines[expected_machine].zone = "a";
+  launch.run_for(3 * kSecond);
+  launch.machines[kFirstWorker].is_leaving = true;
+  launch.run_for(5 * kSecond);
+  EXPECT_EQ(list_host_machines(launch, 0), std::set{expected_machine});
+}
+
 TEST(MoveTest, LeavingMachineStartsNoSuccessorThatWouldMissTheDeadline) {
   for (const double position : {10, 10'000}) {
     SteppingLaunch launch(8);
