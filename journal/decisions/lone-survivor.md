@@ -88,7 +88,7 @@ The run without a fault excluded three machines as slow, and its stalls already 
 
 **The replacement failed to finish in the time that it had.** With the same night on 30 workers, one was added and one got SIGTERM every 2.5 s. Every departure took the full 20 s, so eight overlapped, and their sessions moved by force.
 The slowest session stood at 12% from 20 s to 140 s, and the run was at 33% and advancing when it was ended after 150 s. The three machines with the feed's only group were saturated, at 6 to 13 runnable processes, while the others waited half of the time.
-The likely cause is that every follower and moved replay reads the feed from its start, from that one group, and that hosts split until they had names above `host-1200`. It needs a limit on followers that read old slices, and fewer parts per departure.
+The likely cause is that every follower and moved replay reads the feed from its start, from that one group, and that hosts split until they had names above `host-1200`. [It finishes now](../measurements/machine-losses.md#replacing-every-worker).
 
 ## In network namespaces
 
@@ -107,6 +107,7 @@ Six runs that lost 3 of 7 workers all finished, one through a new launch. At `--
 
 - A follower that checks the survivor against what it has read. It would spare the replays of living writers their restart.
 - A session whose host outlives a rebuild gets its verdict only after all sessions of that host have ended, and the host has restarted. A seal that carried the writer's confirmation would remove that wait.
+- The portfolio's analysis starts again at every rebuild, so one in the last sixth of a full night delays the command's end.
 - A wall-clock run or a served venue does not rebuild a group when it resumes, or when one machine is lost and a peer only restarts.
 
 An earlier note here said that the sessions of a later batch report `recomputed_from_event = 0` in a rebuilt group. That cannot happen: only local runs have batches, they rebuild no group, and a run cannot resume as the other kind.

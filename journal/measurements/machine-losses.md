@@ -41,3 +41,46 @@ The full night, on the machines of the run above and with 607752b5's changes, lo
 The cost is small because half of the machines finish at 60% of the time anyway. The two nights differed by about as much before the fault.
 
 The lost replicas went to the machine with the least planned load, so three machines each copied two groups at once. A copying replica now counts as a machine's mean load, and a finished host as none. That has no measurement of its own.
+
+## One machine
+
+The launcher's `longest_stall_ms` has no time, and the fault-free night's already had a median of 1.1 s and a maximum of 7.2 s. So a temporary patch made each `lomond node` log every gap in the progress of its `live` and `sim` sessions, which it
+sees every 250 ms. The tables count the gaps above 1 s that began within 12 s of the fault, on other machines. Every machine is also a parent of the feed, because publishers lead its slices in turn.
+
+On the full night at d1b6f446, the first third of the day saturates some machines. An export of the previous night ran beside it. The controller was on the launcher's machine.
+
+| Fault | Machines with a gap, and the longest in s: before | After | Three copies after, s |
+|---|---|---|---|
+| A feed replica's machine is killed | 37; 6.0, for the sequencer | 13; 2.0 | 16.5 |
+| Another is cut off | 6; 2.7 | 11; 2.6 | 33.1 |
+| A third is paused for 10 s | 7; 1.8 | 13; 1.8 | 27.2 |
+| Another worker is killed | 4; 1.2 | 5; 1.6 | 2.5 |
+| Cut off | 3; 1.8 | 5; 1.8 | 3.4 |
+| Paused for 10 s | 9; 1.5 | 5; 1.5 | 4.9 |
+| Its packets are delayed by 50 ms | 5; 1.3 | 6; 1.3 | |
+| The controller is paused for 6 s | 4; 1.0 | 1; 1.1 | |
+
+The same few machines have most of these gaps before and after: their light sessions are hundreds of slices ahead, and wait for paced books. No fault stalled the cluster, as each did for about 5 s in the release.
+What a fault adds are gaps of 1.3 to 1.8 s on the machines that copy a feed group or take over a session, also mostly of sessions that are far ahead. Slowing the copy would remove those, and delay the third copy, so it was left.
+
+40 machines with 50 strategies, on a fifth of the tape at 2340dc85, are not saturated:
+
+| Fault | Machines with a gap above 1 s | Longest, s |
+|---|---|---|
+| None, while the launcher's machine was busy with other work | 5 | 3.0 |
+| A feed replica's machine is killed | 2, which had gaps before | 1.2 |
+| Another is cut off | 1, likewise | 1.25 |
+| A third is paused | 0 | |
+| Another worker is cut off | 0 | |
+
+## Replacing every worker
+
+At one of 30 machines every 2.5 s, [a night of scale 0.03 had stalled for minutes](../decisions/lone-survivor.md#on-separate-machines). With [replacements](../decisions/changing-machines.md#rolling-replacement) and
+cheaper catching up, at 2340dc85, the same night finished after 107 s. Its verdicts were correct, and its hash `2931151e0bf98eca` equals that of one machine. No machine was excluded, and nothing was recomputed.
+138 sessions were handed over. Ten departures took the whole 20 s, and twelve took 0.3 s or less. Sessions that restarted stalled for up to 31 s.
+
+23 verdicts were running on machines that left, so the launcher repeated them after the run, which took 10 s. Ten of 46 replica moves went to machines that had yet to leave, because a replacement was in another zone. It is now chosen within the zone.
+
+## Memory
+
+The workload of [one memory budget](../decisions/memory-budget.md#on-a-real-machine) ran again at 2340dc85 on a machine with 4 GB, in 155 s. Anonymous and shared memory peaked at 2,312 MiB, and at least 1,440 MiB stayed available.
