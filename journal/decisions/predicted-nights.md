@@ -43,6 +43,8 @@ a saturated machine's commit takes 3.5 ms, and the others share its window. The 
 | Exclude the machine as slow | It would report a failure, and choose targets by their planned load |
 | **Hand the others over, restart the machine's replays elsewhere, and drop their books** (b71d51db) | Chosen. A saturated machine without such a session gives up half of each host in the same way |
 
+A worker's wait for its predictor had counted as computation. On 13 namespace machines that all waited for the sequencer, the balancer therefore made 10 useless handovers. It now counts as a wait for the feed.
+
 A host used to keep building the books of departed sessions. The remaining ones now continue in a trailing window, which needed no new mechanism.
 
 ## One machine
@@ -93,6 +95,6 @@ in flight. The summary and the four exports of each path equal those of a defaul
 
 - A verdict starts after its strategy's last seal, and scans an index's three streams on one core.
 - The planner gives a separate gateway or `replay` host no load of its own, so a failover can choose its machine.
-- The profile counts a worker's wait for its predictor as computation, although the predictor mostly waits for the feed.
+- The profile counts a worker's wait for its predictor as one for the feed, even while the predictor computes.
 - An offloaded machine keeps its engine and its replicas.
 - A session still waits for two commits, and on `live` for two exchanges, in each slice.

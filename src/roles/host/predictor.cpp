@@ -15,6 +15,7 @@
 #include "adapters/ring/ring_source.h"
 #include "base/counters.h"
 #include "base/log.h"
+#include "base/profiling/activity_timer.h"
 #include "cluster/supervisor/strategy_limits.h"
 #include "feed/storage/journal_slice_source.h"
 #include "io/scheduling.h"
@@ -215,6 +216,8 @@ class Predictor final : public PredictionSource {
   bool should_predict(SliceIndex /*index*/) override { return is_started_; }
 
   std::optional<ByteSpan> read_block() override {
+    // The predictor mostly waits for the feed. As computation, this wait would make the balancer move the session.
+    const ScopedActivity activity(Activity::kFeed);
     page_.needs_prediction = true;
     if (pollfd request{socket_.get(), POLLIN}; poll(&request, 1, 0) > 0) {
       page_.needs_prediction = false;
