@@ -94,7 +94,6 @@ in flight. The summary and the four exports of each path equal those of a defaul
 ## Not built
 
 - A verdict starts after its strategy's last seal, and scans an index's three streams on one core.
-- The planner gives a separate gateway or `replay` host no load of its own, so a failover can choose its machine.
 - The profile counts a worker's wait for its predictor as one for the feed, even while the predictor computes.
 - An offloaded machine keeps its engine and its replicas.
 - A session still waits for two commits, and on `live` for two exchanges, in each slice.

@@ -298,6 +298,8 @@ TEST_F(WideStrategyTest, HasTheFastestMachinesToItselfWithPredictors) {
   EXPECT_EQ(nodes, expected);
   EXPECT_EQ(publishers.size(), 4U);
   EXPECT_EQ(spec.cluster.busy_publishers, publishers);
+  const std::vector<double> loads = sum_loads(layout.topology, layout.placement, cluster.machines.size());
+  for (const auto& [machine, names] : nodes) EXPECT_GT(loads[machine], loads[3] / 2) << names.front();
 }
 
 TEST_F(WideStrategyTest, ReservesNoMachinesThatTheOthersNeedMore) {
