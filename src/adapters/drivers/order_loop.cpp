@@ -28,7 +28,7 @@ bool OrderLoop::advance_session() {
       if (barrier == kNever) return false;
       if (confirm_forecast_report()) continue;
       begin_exchange_at(barrier, barrier);
-    } else if (stop == DeliveryStop::kUnsavedReport && log_.get_first_unanswered_order() != nullptr) {
+    } else if (stop == DeliveryStop::kUnsavedReport && log_.get_first_awaited_order() != nullptr) {
       // The reports of these orders can share the commit.
       begin_exchange_at(session_->get_unsaved_report_time(), kNever);
     } else {
@@ -57,7 +57,7 @@ Timestamp OrderLoop::get_delivery_time(std::uint64_t sequence, Timestamp venue_t
 
 // Returns the earliest delivery time of a report that the session does not have yet.
 Timestamp OrderLoop::get_barrier() const {
-  const TimedOrder* order = log_.get_first_unanswered_order();
+  const TimedOrder* order = log_.get_first_awaited_order();
   const Timestamp venue_time = order != nullptr ? std::min(order->arrival_time, next_report_time_) : next_report_time_;
   if (venue_time == kNever) return kNever;
   const VenueCheckpoint& position = log_.get_position();

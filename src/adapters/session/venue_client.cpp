@@ -18,7 +18,7 @@ void VenueClient::attach_session(Session& session) {
 void VenueClient::recover_entry(const SessionEntry& entry) {
   std::visit(Overloaded{[&](const Output& output) {
                           const auto* order = std::get_if<OrderOutput>(&output.command);
-                          if (order != nullptr) handle_order(output.time, *order);
+                          if (order != nullptr) add_order({get_arrival_time(output.time), *order}, true);
                         },
                         [&](const ReportInput& input) { log_.add_report(input); },
                         [&](const SavedPrediction& prediction) {
@@ -39,8 +39,29 @@ void VenueClient::handle_order(Timestamp send_time, const OrderOutput& order) {
   // The order cannot change the reports before its arrival, so they need no step.
   while (next_report_time_ < arrival_time && confirm_forecast_report()) {
   }
-  log_.add_order({arrival_time, order.message});
-  speculation_.confirm_order({arrival_time, order});
+  // A message for a final order gets no report, so it can travel with the next exchange, if one follows.
+  add_order({arrival_time, order}, log_.get_first_awaited_order() != nullptr || next_report_time_ == kNever ||
+                                       !has_pending_final_report(order.client_order_id));
+}
+
+void VenueClient::add_order(const PredictedOrder& order, bool expects_report) {
+  log_.add_order({order.arrival_time, order.output.message}, expects_report);
+  speculation_.confirm_order(order);
+}
+
+// It may miss such a report, which costs only an exchange.
+bool VenueClient::has_pending_final_report(ClientOrderId client_order_id) const {
+  constexpr std::size_t kMaxSearchedReportCount = 64;
+  const auto& reports = session_->get_queue().get_pending_reports();
+  if (reports.size() > kMaxSearchedReportCount) return false;
+  Quantity removed_quantity = 0;
+  for (const ReportInput& input : reports) {
+    if (input.client_order_id != client_order_id) continue;
+    if (input.report.type != ReportType::kFilled && input.report.type != ReportType::kCanceled) return false;
+    removed_quantity += input.report.shares;
+  }
+  const Order* order = removed_quantity > 0 ? session_->get_orders().find_order(client_order_id) : nullptr;
+  return order != nullptr && order->leaves_quantity == removed_quantity;
 }
 
 void VenueClient::complete_steps() {

@@ -67,6 +67,8 @@ class VenueClient : public SessionDriver {
   Timestamp next_report_time_;
 
  private:
+  void add_order(const PredictedOrder& order, bool expects_report);
+  bool has_pending_final_report(ClientOrderId client_order_id) const;
   void handle_reply(const ExchangeReply& reply);
   void handle_lost_session(const ExchangeRequest& request);
   void handle_commit();

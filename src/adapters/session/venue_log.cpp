@@ -5,7 +5,8 @@
 
 namespace lomond {
 
-void VenueLog::add_order(const TimedOrder& order) {
+void VenueLog::add_order(const TimedOrder& order, bool expects_report) {
+  if (!expects_report && settled_count_ == orders_.size()) ++settled_count_;
   orders_.push_back(order);
   ++position_.order_count;
   ++unstamped_count_;
@@ -28,7 +29,7 @@ void VenueLog::set_checkpoint(VenueCheckpoint checkpoint) {
   checkpoint_ = position_ = checkpoint;
   checkpoint_.state = std::move(state);
   orders_.clear();
-  answered_count_ = 0;
+  settled_count_ = answered_count_ = 0;
   report_digest_ = 0;
   last_reply_end_ = {position_.report_count};
 }
@@ -53,7 +54,7 @@ bool VenueLog::matches_reply(const ExchangeReply& reply) const {
 
 void VenueLog::finish_exchange(const ExchangeReply& reply) {
   is_restored_ = true;
-  answered_count_ = orders_.size();
+  settled_count_ = answered_count_ = orders_.size();
   position_.watermark = reply.watermark;
   last_reply_end_ = {position_.report_count, report_digest_};
 }

@@ -13,7 +13,8 @@ class VenueLog {
   explicit VenueLog(Timestamp start_time) { set_checkpoint({.watermark = start_time}); }
 
   // An arrival_time of kNever awaits stamp_next_order.
-  void add_order(const TimedOrder& order);
+  // expects_report is false if the venue will certainly ignore the order.
+  void add_order(const TimedOrder& order, bool expects_report = true);
   void stamp_next_order(Timestamp arrival_time);
   void add_report(const ReportInput& input);
   void set_checkpoint(VenueCheckpoint checkpoint);
@@ -40,6 +41,10 @@ class VenueLog {
   const TimedOrder* get_first_unanswered_order() const {
     return answered_count_ < orders_.size() ? &orders_[answered_count_] : nullptr;
   }
+  // The first unanswered order that may get a report.
+  const TimedOrder* get_first_awaited_order() const {
+    return settled_count_ < orders_.size() ? &orders_[settled_count_] : nullptr;
+  }
 
  private:
   struct ReportPosition {
@@ -55,6 +60,7 @@ class VenueLog {
   VenueCheckpoint position_;
   std::vector<TimedOrder> orders_;  // Since the checkpoint.
   std::size_t answered_count_ = 0;
+  std::size_t settled_count_ = 0;  // The answered orders, and those without a report that directly follow.
   std::size_t unstamped_count_ = 0;
   std::uint64_t report_digest_ = 0;  // Since the checkpoint.
   ReportPosition last_reply_end_;

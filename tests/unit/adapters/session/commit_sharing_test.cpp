@@ -41,6 +41,18 @@ class CommitLogger final : public Strategy {
   std::uint64_t commit_count_ = 0;
 };
 
+struct CountingVenue final : VenueLink {
+  CountingVenue(const SessionConfig& config, SliceSource& slices) : venue(config, slices) {}
+
+  const ExchangeReply* exchange_orders(const ExchangeRequest& request) override {
+    ++exchange_count;
+    return venue.exchange_orders(request);
+  }
+
+  LocalVenue venue;
+  int exchange_count = 0;
+};
+
 // An order takes 1 ns to the venue, and a report 10 ns back. The parameter selects a local venue, as on `live`.
 class CommitSharingTest : public testing::TestWithParam<bool> {
  protected:
@@ -49,7 +61,7 @@ class CommitSharingTest : public testing::TestWithParam<bool> {
   }
 
   // `trades` has the price at each time.
-  static Lines run_actions(const std::map<Timestamp, std::uint32_t>& trades, const TimedActions& actions) {
+  Lines run_actions(const std::map<Timestamp, std::uint32_t>& trades, const TimedActions& actions) {
     const Symbol symbol("S");
     Bytes tape;
     itch::append_stock_directory(tape, 0, 1, symbol);
@@ -60,7 +72,7 @@ class CommitSharingTest : public testing::TestWithParam<bool> {
         .strategy = {.name = "logger", .symbols = {.is_all = true}},
         .environment = {DelayDistribution::make_constant(1), DelayDistribution::make_constant(10),
                         DelayDistribution::make_constant(0)}};
-    LocalVenue gateway(config, slices);
+    CountingVenue gateway(config, slices);
     LocalVenue local_venue(config, slices);
     OrderLoop loop(config, gateway);
     if (GetParam()) loop.set_local_venue(local_venue);
@@ -69,8 +81,11 @@ class CommitSharingTest : public testing::TestWithParam<bool> {
     CallMonitor monitor;
     const SessionSetup setup{{config}, "logger", [&] { return std::make_unique<CommitLogger>(actions, lines); }};
     EXPECT_FALSE(run_session(setup, store, slices, loop, monitor).halt);
+    exchange_count_ = gateway.exchange_count;
     return lines;
   }
+
+  int exchange_count_ = 0;
 };
 
 TEST_P(CommitSharingTest, AnOrderKeepsTheForecastReportsBeforeItsArrival) {
@@ -90,8 +105,8 @@ TEST_P(CommitSharingTest, AnOrderVoidsTheForecastReportsAfterItsArrival) {
             Lines({"111 accepted #1, 1 commits", "159 accepted #2, 1 commits", "160 filled #2, 0 commits"}));
 }
 
-// The cancel crosses a fill, so its exchange has only a forecast.
-TEST_P(CommitSharingTest, AForecastCommitsOnlyIfItsReportIsDelivered) {
+// The cancel crosses a fill, so it gets no report.
+TEST_P(CommitSharingTest, AnOrderWithoutAReportNeedsNoCommit) {
   const std::map<Timestamp, std::uint32_t> trades{{100, 900}, {150, 500}, {155, 900}, {200, 900}, {250, 400}};
   const auto submit_two_bids = [](StrategyContext& context) {
     for (const Price price : {500, 400}) submit_bid(context, price);
@@ -103,6 +118,28 @@ TEST_P(CommitSharingTest, AForecastCommitsOnlyIfItsReportIsDelivered) {
   EXPECT_EQ(run_actions(trades, actions),
             Lines({"111 accepted #1, 1 commits", "111 accepted #2, 0 commits", "160 filled #1, 0 commits",
                    "211 accepted #3, 1 commits", "260 filled #2, 0 commits"}));
+}
+
+TEST_P(CommitSharingTest, ACancelOfAFilledOrderNeedsNoExchange) {
+  const std::map<Timestamp, std::uint32_t> trades{{100, 900}, {150, 500}, {155, 900}, {200, 900}};
+  TimedActions actions{{100, [](StrategyContext& context) { submit_bid(context, 500); }},
+                       {200, [](StrategyContext& context) { submit_bid(context, 100); }}};
+  const Lines expected_lines = run_actions(trades, actions);
+  const int expected_count = exchange_count_;
+  actions[155] = [](StrategyContext& context) { EXPECT_TRUE(context.cancel_order(1)); };
+  EXPECT_EQ(run_actions(trades, actions), expected_lines);
+  EXPECT_EQ(exchange_count_, expected_count);
+}
+
+// The cancel leaves the order's size as it is, which only the venue knows.
+TEST_P(CommitSharingTest, AForecastCommitsOnlyIfItsReportIsDelivered) {
+  const std::map<Timestamp, std::uint32_t> trades{{100, 900}, {155, 900}, {200, 900}, {250, 500}};
+  TimedActions actions{{100, [](StrategyContext& context) { submit_bid(context, 500); }},
+                       {155, [](StrategyContext& context) { context.reduce_order(1, 1); }}};
+  EXPECT_EQ(run_actions(trades, actions), Lines({"111 accepted #1, 1 commits", "260 filled #1, 1 commits"}));
+  actions[200] = [](StrategyContext& context) { submit_bid(context, 100); };
+  EXPECT_EQ(run_actions(trades, actions),
+            Lines({"111 accepted #1, 1 commits", "211 accepted #2, 1 commits", "260 filled #1, 0 commits"}));
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutLocalVenue, CommitSharingTest, testing::Bool());
