@@ -76,15 +76,17 @@ class Scenario:
     random_event_count: int = 0
     strategies: list[Strategy] = field(default_factory=STRATEGIES.copy)
     prediction_directory: Path | None = None
+    drops_unflushed_writes: bool = True
 
     def format_spec(self, tape: Path, plugin: Path) -> str:
         # Never fires. It selects storage that drops unflushed writes, so that every SIGKILL is a power loss.
         power_loss: Settings = {"action": "power_loss", "node": "journal", "progress": 1, "delay": "1h"}
+        events = [*self.events, power_loss] if self.drops_unflushed_writes else self.events
         return "\n".join([format_table("", {"tape": str(tape), "seed": self.seed, "clock": self.clock}), ENVIRONMENT,
                           format_table("[wall]", {"speed": self.speed}),
                           format_table("[cluster]", DEFAULT_CLUSTER | self.cluster),
                           format_table("[faults]", self.faults | {"random_events": self.random_event_count}),
-                          *(format_table("[[faults.event]]", event) for event in [*self.events, power_loss]),
+                          *(format_table("[[faults.event]]", event) for event in events),
                           *(format_strategy(strategy, plugin) for strategy in self.strategies)])
 
 
@@ -114,16 +116,21 @@ def draw_scenario_without_replica_restarts(seed: int, clock: str) -> Scenario:
     return replace(scenario, random_event_count=0)
 
 
+def draw_uneven_strategies(generator: random.Random, copy_count: int) -> list[Strategy]:
+    """Returns STRATEGIES, copy_count copies of each with other symbols, and one with many more steps."""
+    symbols = [f"S{rank:04}" for rank in range(1, 11)]
+    copies = [replace(strategy, name=f"{strategy.name}-{index}", symbols=generator.sample(symbols, 2))
+              for index in range(copy_count) for strategy in STRATEGIES]
+    return [*STRATEGIES, *copies, Strategy("busiest", ["S0001"], {"updates_per_action": 5, "timer_period": "2ms"})]
+
+
 def draw_large_scenario(seed: int, clock: str) -> Scenario:
     """Has several sessions per core, so that the scheduler reserves cores on a large machine."""
     generator = random.Random(seed)
     scenario = draw_scenario(seed, clock)
     scenario.cluster |= {"engines": generator.randint(1, 12), "gateways": generator.randint(2, 12), "hosts": 1,
                          "journal_groups": 1}
-    symbols = [f"S{rank:04}" for rank in range(1, 11)]
-    scenario.strategies += [replace(strategy, name=f"{strategy.name}-{index}", symbols=generator.sample(symbols, 2))
-                            for index in range(15) for strategy in STRATEGIES]
-    scenario.strategies.append(Strategy("busiest", ["S0001"], {"updates_per_action": 5, "timer_period": "2ms"}))
+    scenario.strategies = draw_uneven_strategies(generator, 15)
     actions = ["kill", "pause", "partition", "reset"]
     scenario.events = [{"action": action, "node": node, "progress": round(generator.uniform(0.02, 0.9), 3),
                         "duration": f"{generator.randint(1, 300)}ms"}

@@ -11,6 +11,7 @@ from harness import read_summary
 
 from promises.checker import Checker
 from promises.cluster import pause_processes, send_signal
+from promises.delayed_writes import delay_writes, list_log_flags
 from promises.recorded_run import RecordedRun
 from promises.scenario import Scenario
 
@@ -60,6 +61,25 @@ def test_delivered_inputs_are_on_two_disks_at_every_moment(tmp_path, tape, plant
             if violations := find_unsaved_inputs(run):
                 break
             send_signal(replicas, signal.SIGCONT)
+    assert bool(violations) == bool(planted_bug), violations
+
+
+@pytest.mark.parametrize("planted_bug", ["", "acknowledge_before_blocking_write"])
+def test_no_input_is_delivered_before_its_writes_have_returned(tmp_path, tape, planted_bug):
+    """A pause rarely falls between an early acknowledgement and its write. This stops each replica exactly there."""
+    violations = []
+    scenario = Scenario(cluster={"failure_timeout": "20min"}, drops_unflushed_writes=False)
+    with RecordedRun(tmp_path, tape, scenario, planted_bug) as run:
+        run.advance_to(0)
+        replicas = find_replicas(run)
+        assert [flags & os.O_DSYNC for pid in replicas for flags in list_log_flags(pid)] == [os.O_DSYNC] * 6
+        for step in range(1, 48 if planted_bug else 6):
+            run.advance_to(0.02 * step - 0.01)
+            with delay_writes(dict.fromkeys(replicas, 3600)):
+                run.gate.set_limit(tape.get_time(0.02 * step))
+                time.sleep(0.2)
+                if violations := find_unsaved_inputs(run):
+                    break
     assert bool(violations) == bool(planted_bug), violations
 
 

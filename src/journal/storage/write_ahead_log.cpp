@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/codec.h"
+#include "base/planted_bug.h"
 #include "base/profiling/commit_hops.h"
 #include "journal/storage/logged_update.h"
 
@@ -29,6 +30,7 @@ void WriteAheadLog::submit_updates(LogWrite log_write, const std::function<void(
   queue_updates();
   lock.unlock();
   if (is_blocking) {
+    if (on_durable && is_bug_planted("acknowledge_before_blocking_write")) on_durable();
     const TaskRunner::Completion report_flush = write_queued_updates();
     if (on_durable) on_durable();
     report_flush();
