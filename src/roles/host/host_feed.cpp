@@ -1,6 +1,7 @@
 #include "roles/host/host_feed.h"
 
 #include "base/hash.h"
+#include "base/planted_bug.h"
 #include "base/text/units.h"
 #include "feed/distribution/cached_chunk_source.h"
 #include "io/network/server_key.h"
@@ -92,6 +93,7 @@ std::unique_ptr<ChunkSource> HostFeed::open_source(JournalStore& store, SliceInd
   if (context_.get_node().path != SessionPath::kLive)
     return directory.open_feed(store, ReadMode::kFollow, first_slice, get_bulk_thread_count());
   FeedClientConfig config = make_client_config();
+  if (first_slice > 0 && is_bug_planted("take_undelivered_feed_from_journal")) first_live_slice = first_slice + 12;
   if (uses_publisher_) {
     first_live_slice = std::max(first_live_slice, delivered_end);
     config.first_slice = std::max(first_slice, first_live_slice);

@@ -101,7 +101,7 @@ class HeldRun:
 
 
 @contextmanager
-def hold_run(directory, tape, text, hold_seconds, *arguments):
+def hold_run(directory, tape, text, hold_seconds, *arguments, planted_bug=None):
     """Finally compares the exports with those of backtests, which have no windows."""
     expected_digests = {path: digest_exports(run_spec(directory, tape, path_text, name=path, command="backtest"), "sim")
                         for path, path_text in (("sim", text), ("live", text.replace(SIM_ENVIRONMENT, "")))}
@@ -109,7 +109,7 @@ def hold_run(directory, tape, text, hold_seconds, *arguments):
         for second in seconds:
             (directory / name / f"hold-{second}").touch()
     spec, output_directory = write_spec(directory, tape, text)
-    with start_program("run", spec, "--output", output_directory, *arguments) as launcher:
+    with start_program("run", spec, "--output", output_directory, *arguments, planted_bug=planted_bug) as launcher:
         try:
             yield HeldRun(directory)
             finish_program(launcher)
@@ -143,21 +143,32 @@ def test_others_get_verdicts_and_trailing_sessions_survive_kills(tmp_path, tape)
         run.release_strategy("unsaved", 5)
 
 
-def test_restarted_host_takes_undelivered_feed_from_the_engines(tmp_path, tape):
-    """The held strategy sends no order, so only its feed makes the engines reload. It is held from on_start, because
-    it would keep the main window, and with it the engines' window, if slower strategies left that first."""
-    text = SETTINGS + OTHER_STRATEGIES + write_held_strategy(tmp_path, "passive")
-    with hold_run(tmp_path, tape, text, {"passive": [0, 5]}) as run:
+@pytest.mark.parametrize("planted_bug", [None, "take_undelivered_feed_from_journal"])
+@pytest.mark.parametrize("feed, counter", [("multicast", "chunks_reloaded"), ("unicast", "gap_requests")])
+def test_restarted_host_takes_undelivered_feed_from_the_engines(tmp_path, tape, feed, counter, planted_bug):
+    """The held strategy sends no order, so only its feed raises the counter. It is held from on_start, because it would
+    keep the main window, and with it the engines' window, if slower strategies left that first."""
+    def read_settled_count():
+        start_time = read_status(run.output_directory)["elapsed_seconds"]
+        wait_until(lambda: read_status(run.output_directory)["elapsed_seconds"] > start_time + 2)
+        return run.read_counter(counter)
+
+    # Heartbeats count as packets too, so with unicast only the requests for lost ones show where the feed comes from.
+    faults = "[faults]\npacket_loss = 0.8\n" * (feed == "unicast")
+    text = f'{SETTINGS}feed = "{feed}"\n{faults}{OTHER_STRATEGIES}{write_held_strategy(tmp_path, "passive")}'
+    with hold_run(tmp_path, tape, text, {"passive": [0, 5]}, planted_bug=planted_bug) as run:
         run.wait_for_verdicts("market_maker", "twap")
         run.release_strategy("passive", 0)
         run.wait_for_hold("passive", 5)
-        # The counter must include the slices up to the hold.
-        hold_time = read_status(run.output_directory)["elapsed_seconds"]
-        wait_until(lambda: read_status(run.output_directory)["elapsed_seconds"] > hold_time + 2)
-        reloaded_count = run.read_counter("chunks_reloaded")
-        run.kill_nodes("host-0", "coordinator")
+        first_count = read_settled_count()
+        # New engines have none of the chunks that the first host has requested.
+        run.kill_nodes("host-0", "coordinator", "engine")
+        run.wait_for_hold("passive", 5, process_count=2)
+        # The slice of the hold was in the first host's memory, and is still undelivered.
+        restart_count = read_settled_count()
         run.release_strategy("passive", 5)
-    assert run.read_counter("chunks_reloaded") > reloaded_count + 50
+    assert (restart_count > first_count) == (planted_bug is None)
+    assert planted_bug or run.read_counter(counter) > restart_count + 50
 
 
 def test_trailing_session_overtakes_and_rejoins_the_main_window(tmp_path, tape):
