@@ -28,9 +28,9 @@ def test_crashed_run_resumes_on_two_intact_replicas(run):
     assert result.returncode == 0
 
 
-@expect_failure("two logs whose last frames are overwritten equal those of a crash before these frames")
-def test_commit_that_two_logs_have_lost_is_reported(tmp_path):
-    with check_setup(), ServedVenue(tmp_path, 'failure_timeout = "10min"\n', duration_seconds=120) as venue:
+def is_lost_commit_reported(directory):
+    directory.mkdir()
+    with check_setup(), ServedVenue(directory, 'failure_timeout = "10min"\n', duration_seconds=120) as venue:
         commit_without_third_replica(venue)
         logs = [log for log in venue.output_directory.glob("journal/*/wal-0") if b"first" in log.read_bytes()]
         assert len(logs) == 2
@@ -39,4 +39,10 @@ def test_commit_that_two_logs_have_lost_is_reported(tmp_path):
             log.write_bytes(content[:content.index(b"first") // 4096 * 4096].ljust(len(content), b"\0"))
     result = run_program("export", f"{venue.output_directory}:live", "--stream", "reports", "--format", "jsonl",
                          expected_status=None)
-    assert result.returncode == 3 or b'"filled"' in result.stdout
+    return result.returncode == 3 or b'"filled"' in result.stdout
+
+
+@expect_failure("two logs whose last frames are overwritten equal those of a crash before these frames")
+def test_commit_that_two_logs_have_lost_is_reported(tmp_path):
+    """If the logs divide their records into different frames, they can end unequally, and a reader reports that."""
+    assert all(is_lost_commit_reported(tmp_path / str(attempt)) for attempt in range(5))

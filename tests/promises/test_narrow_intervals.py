@@ -152,20 +152,21 @@ def test_checkpoint_of_an_earlier_attempt_is_not_restored(tmp_path, tape, refere
 
 
 def hand_over_diverging_session(network, name, planted_bug):
-    """Returns the cause of the halt of `live`, or None."""
+    """Returns the cause of the halt of `live`, or None. The machine leaves by an edit, because 20 s after SIGTERM the
+    session would be moved by force, and then rightly halt."""
     directory = network.directory / name
     directory.mkdir()
     (directory / "late.py").write_text(LATE_DIVERGENCE)
     network.planted_bug = planted_bug
     network.start_machines(5, MACHINES)
-    spec = (f'[cluster]\nhosts = 1\n[[strategy]]\npython = "{directory}/late.py"\n'
-            f'parameters.directory = "{directory}"\n')
+    spec = (f'[cluster]\nfailure_timeout = "20min"\nhosts = 1\n'
+            f'[[strategy]]\npython = "{directory}/late.py"\nparameters.directory = "{directory}"\n')
     tape = generate_tape(directory / "day.itch", 60_000, 2)
     launcher, output_directory = start_on_machines(network, tape, spec, planted_bug=planted_bug)
     # The follower's first event must be far behind the source.
     wait_until(lambda: (directory / "progress").exists() and (directory / "progress").stat().st_size > 40)
-    [agent] = [agent for agent in network.agents.values() if "live/late" in list_process_names(agent.pid).values()]
-    agent.send_signal(signal.SIGTERM)
+    remaining_number = 5 if "live/late" in list_process_names(network.agents[4].pid).values() else 4
+    network.cluster_file.write_text(network.cluster_file.read_text().replace("[4-5]", str(remaining_number)))
     finish_program(launcher, None)
     for number in list(network.agents):
         network.power_off_machine(number)
