@@ -33,7 +33,8 @@ from promises.scenario import (Scenario, draw_large_scenario, draw_scenario,  # 
 
 COUNTERS = ["faults_injected", "node_restarts", "worker_restarts", "machines_excluded", "controller_changes",
             "predicted_steps", "failed_predictions", "sessions_handed_over", "journal_stream_moves",
-            "journal_confirmed_extents", "checkpoints_restored"]
+            "journal_confirmed_extents", "checkpoints_restored", "slices_paced", "slices_without_index",
+            "slices_indexed_privately", "windows_narrowed"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -46,6 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--large", action="store_true", help="65 strategies; needs 16 cores to cover dedicated cores")
     parser.add_argument("--machines", type=int, help="the size of a cluster whose machines join, leave and fail")
     parser.add_argument("--steps", nargs="+", choices=STEPS, help="with --machines; by default, five random ones")
+    parser.add_argument("--uneven", action="store_true", help="with --machines; 13 strategies, one of them busy")
     parser.add_argument("--planted-bug", default="", help="with --machines; a value of LOMOND_PLANTED_BUG")
     parser.add_argument("--predict", choices=["earlier_run", "predictor"], help="the source of predicted orders")
     parser.add_argument("--reference-program", type=Path, action="append", default=[PROGRAM],
@@ -79,7 +81,7 @@ def check_schedule(arguments: argparse.Namespace, directory: Path, seed: int, to
         draw_small_scenario = draw_machine_scenario
     scenario = replace((draw_large_scenario if arguments.large else draw_small_scenario)(seed, clock), seed=seed)
     if arguments.machines:
-        scenario = draw_changing_scenario(seed)
+        scenario = draw_changing_scenario(seed, arguments.uneven)
     reference_scenario = Scenario(seed, cluster={"slice_messages": 5000}, strategies=scenario.strategies)
     references = []
     for index, program in enumerate(arguments.reference_program):

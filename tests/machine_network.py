@@ -55,6 +55,16 @@ class MachineNetwork:
     def get_prefix(self, number):
         return ["nsenter", "-t", str(self.holders[number].pid), "-n"]
 
+    def imitate_cgroup(self, number, memory_limit):
+        """Returns the file from which the machine reads its memory usage. The kernel enforces nothing."""
+        directory = self.directory / f"cgroup{number}"
+        directory.mkdir()
+        (directory / "memory").symlink_to(".")  # The mount point in version 1.
+        (directory / "memory.max").write_text(str(memory_limit))
+        (directory / "memory.current").write_text("0")
+        self.wrappers[number] = ["unshare", "-m", "sh", "-ec", 'mount --bind "$0" /sys/fs/cgroup; exec "$@"', directory]
+        return directory / "memory.current"
+
     def start_machines(self, machine_count, cluster_text):
         self.cluster_file.write_text(f'secret_file = "secret"\n{cluster_text}')
         for number in range(1, machine_count + 1):

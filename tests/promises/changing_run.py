@@ -1,5 +1,6 @@
 """A recorded run whose machines join, leave and fail, with checks of P2 against their disks meanwhile."""
 
+import os
 import random
 import shutil
 import signal
@@ -15,22 +16,28 @@ from machine_network import LINK_FAULTS, MachineNetwork
 
 from promises.checker import Checker
 from promises.cluster import list_process_names, list_process_tree, pause_processes, send_signal
+from promises.delayed_writes import delay_writes
 from promises.itch_tape import Tape
 from promises.recorded_run import RecordedRun
-from promises.scenario import PACKET_FAULTS, Scenario
+from promises.scenario import PACKET_FAULTS, Scenario, draw_uneven_strategies
 
 SPARE_COUNT = 3  # Machines that run an agent, and are not in the first cluster file.
 PACE_SECONDS = 5  # The time in which the gate crosses one step's share of the tape.
 HEALTH_TIMEOUT_SECONDS = 25
 STOPPED_STATUS = 3
+MEMORY_LIMIT = 256 << 20  # A host that has little of it would not move.
+SLOW_DISK_SECONDS = 45  # Balancing needs several measurements of 5 s.
 
 
-def draw_changing_scenario(seed: int) -> Scenario:
+def draw_changing_scenario(seed: int, has_uneven_load: bool = False) -> Scenario:
     generator = random.Random(seed)
-    return Scenario(seed, faults=PACKET_FAULTS | {"seed": seed}, cluster={
+    scenario = Scenario(seed, faults=PACKET_FAULTS | {"seed": seed}, cluster={
         "engines": generator.randint(1, 4), "gateways": generator.randint(2, 4), "hosts": generator.randint(2, 4),
         "journal_groups": generator.randint(1, 4), "slice_messages": generator.choice([100, 400]),
         "checkpoint_slices": generator.choice([1, 4]), "failure_timeout": "2s"})
+    if has_uneven_load:
+        scenario.strategies = draw_uneven_strategies(generator, 2)
+    return scenario
 
 
 class ChangingRun(RecordedRun):
@@ -49,6 +56,11 @@ class ChangingRun(RecordedRun):
         self._progress_limit = 0.02
         network.variables = [f"LOMOND_RECORDING_DIRECTORY={network.directory / 'recording'}"]
         network.planted_bug = planted_bug
+        self._memory_usage_files = {number: network.imitate_cgroup(number, MEMORY_LIMIT) for number in self._numbers}
+        cores = sorted(os.sched_getaffinity(0))
+        for number in self._numbers:  # Only small machines pace their books.
+            machine_cores = self.generator.sample(cores, min(len(cores), 3))
+            network.wrappers[number] += ["taskset", "--cpu-list", ",".join(map(str, machine_cores))]
         network.start_machines(len(self._numbers), self._format_cluster(self._numbers))
         self._launcher_file = network.directory / "launcher.toml"
         self._write_cluster_file()
@@ -85,8 +97,7 @@ class ChangingRun(RecordedRun):
     def check_disks(self) -> None:
         """The files of paused replicas are what a power loss leaves. One machine's replicas pause last, so that a
         delivery after their flush alone has time to happen."""
-        machines = [pids for agent in self.network.agents.values() if (pids := [
-            pid for pid, name in list_process_names(agent.pid).items() if name.startswith("journal-")])]
+        machines = [pids for number in self.network.agents if (pids := self._list_processes(number, "journal-"))]
         self.generator.shuffle(machines)
         replicas = [pid for pids in machines for pid in pids]
         pause_processes([pid for pids in machines[1:] for pid in pids])
@@ -103,6 +114,47 @@ class ChangingRun(RecordedRun):
         for _ in range(8):
             time.sleep(0.5)
             self.check_disks()
+
+    def hold_writes(self) -> None:
+        """Every write stops just before the kernel starts it, so an acknowledgement that precedes it takes effect."""
+        for _ in range(6):
+            time.sleep(0.3)
+            with delay_writes(dict.fromkeys(self.draw_processes("journal-", len(self._numbers) * 3), 3600)):
+                time.sleep(0.3)
+                checker = Checker(self)
+                self.copy_disks()
+            self.totals["held_write_checks"] += 1
+            self.violations += checker.check_interrupted_run()
+
+    def slow_down_disks(self) -> None:
+        """Commits then limit the sessions, and unequally, so that the controller paces some and moves others."""
+        first_count = self.read_counters()["sessions_handed_over"]
+        slow_machines = self._draw_machines(self._list_nodes("host"), 2)
+        deadline = time.monotonic() + SLOW_DISK_SECONDS
+        while time.monotonic() < deadline and not self.violations:
+            delays = {pid: 0.04 if number in slow_machines else 0.004 for number in self.network.agents
+                      for pid in self._list_processes(number, "journal-")}
+            with delay_writes(delays):
+                time.sleep(7)
+            self.check_disks()
+        self.totals["handovers_on_slow_disks"] += self.read_counters()["sessions_handed_over"] - first_count
+
+    def exhaust_memory(self) -> None:
+        """The machine sheds its hosts, and can fail meanwhile."""
+        def count_moves() -> int:
+            return (self.output_directory / "annotations.txt").read_text().count("is low on memory")
+
+        for number in self._draw_machines(self._list_nodes("host"), 1):
+            (self.output_directory / "annotations.txt").touch()
+            first_count = count_moves()
+            self._memory_usage_files[number].write_text(str(MEMORY_LIMIT))
+            self._poll_state(lambda: count_moves() > first_count, 10)
+            self.check_disks()
+            if self.generator.random() < 0.4:
+                self._lose_machine(number)
+            self._poll_state(lambda: all(host["number"] != number for host in self._list_nodes("host")), 10)
+            self._memory_usage_files[number].write_text("0")
+            self.totals["low_memory_moves"] += count_moves() - first_count
 
     def replace_machine(self) -> None:
         """A machine with a host leaves, and another joins. One that takes part can fail meanwhile."""
@@ -240,9 +292,12 @@ class ChangingRun(RecordedRun):
         numbers = sorted({node["number"] for node in nodes})
         return self.generator.sample(numbers, min(count, len(numbers)))
 
+    def _list_processes(self, number: int, prefix: str) -> list[int]:
+        names = list_process_names(self.network.agents[number].pid)
+        return [pid for pid, name in names.items() if name.startswith(prefix)]
+
     def draw_processes(self, prefix: str, count: int) -> list[int]:
-        pids = [pid for agent in self.network.agents.values() for pid, name in list_process_names(agent.pid).items()
-                if name.startswith(prefix)]
+        pids = [pid for number in self.network.agents for pid in self._list_processes(number, prefix)]
         return self.generator.sample(pids, min(count, len(pids)))
 
     def _poll_state(self, get_result: Callable[[], Any], timeout_seconds: float) -> Any:
@@ -299,4 +354,5 @@ class ChangingRun(RecordedRun):
 STEPS = {step.__name__: step for step in (
     ChangingRun.replace_machine, ChangingRun.lose_host, ChangingRun.lose_controller, ChangingRun.lose_group,
     ChangingRun.pause_replicas, ChangingRun.kill_processes, ChangingRun.slow_down_host, ChangingRun.break_link,
-    ChangingRun.lose_power, ChangingRun.repeat_disk_checks)}
+    ChangingRun.lose_power, ChangingRun.repeat_disk_checks, ChangingRun.hold_writes, ChangingRun.slow_down_disks,
+    ChangingRun.exhaust_memory)}

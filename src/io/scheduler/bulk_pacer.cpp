@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/counters.h"
 
 namespace lomond {
 namespace {
@@ -45,8 +46,10 @@ PacingTable& get_pacing_table() { return *attached_pacing_table; }
 
 BulkPacer::BulkPacer(std::uint64_t slice_index, bool is_prefetch, PacingTable& table)
     : table_(table), start_time_(get_monotonic_time()) {
-  if (table.paced_core_count > 0 && (is_prefetch || table.is_ahead(static_cast<double>(slice_index))))
+  if (table.paced_core_count > 0 && (is_prefetch || table.is_ahead(static_cast<double>(slice_index)))) {
     active_pacer = this;
+    ++get_counter("slices_paced");
+  }
 }
 
 BulkPacer::~BulkPacer() { active_pacer = nullptr; }

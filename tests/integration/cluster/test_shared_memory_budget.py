@@ -19,21 +19,10 @@ PACED_TRADER = """
 """
 
 
-def imitate_cgroup(network, number):
-    """Returns the file from which the machine reads its memory usage. The kernel enforces nothing."""
-    directory = network.directory / f"cgroup{number}"
-    directory.mkdir()
-    (directory / "memory").symlink_to(".")  # The mount point in version 1.
-    (directory / "memory.max").write_text(str(MEMORY_LIMIT))
-    (directory / "memory.current").write_text("0")
-    network.wrappers[number] = ["unshare", "-m", "sh", "-ec", 'mount --bind "$0" /sys/fs/cgroup; exec "$@"', directory]
-    return directory / "memory.current"
-
-
 def test_machine_with_low_memory_sheds_its_live_host(network, tmp_path):
     tape = generate_tape(tmp_path / "day.itch", 30_000, 1)
     spec_text = "[cluster]\nslice_messages = 500\n" + write_strategies(tmp_path, {"trader": PACED_TRADER})
-    usage_files = {f"machine{number}": imitate_cgroup(network, number) for number in range(1, 5)}
+    usage_files = {f"machine{number}": network.imitate_cgroup(number, MEMORY_LIMIT) for number in range(1, 5)}
     pace_files = {name: tmp_path / f"{name}.pace" for name in usage_files}
     for number, pace_file in enumerate(pace_files.values(), 1):
         pace_file.touch()
