@@ -107,7 +107,7 @@ Six runs that lost 3 of 7 workers all finished, one through a new launch. At `--
 
 - A follower that checks the survivor against what it has read. It would spare the replays of living writers their restart.
 - A session whose host outlives a rebuild gets its verdict only after all sessions of that host have ended, and the host has restarted. A seal that carried the writer's confirmation would remove that wait.
-- The portfolio's analysis starts again at every rebuild, so one in the last sixth of a full night delays the command's end.
+- The portfolio's analysis starts again at every rebuild, so a late one delays the command's end, by an estimated three minutes at most on a full night. Continuing it would need proof that it has read no replaced record.
 - A wall-clock run or a served venue does not rebuild a group when it resumes, or when one machine is lost and a peer only restarts.
 
 An earlier note here said that the sessions of a later batch report `recomputed_from_event = 0` in a rebuilt group. That cannot happen: only local runs have batches, they rebuild no group, and a run cannot resume as the other kind.
