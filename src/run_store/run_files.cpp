@@ -10,8 +10,8 @@ namespace {
 // Regular expressions for paths in the output directory. docs/reference/formats.md and docs/internals/journal.md
 // describe the files.
 constexpr std::string_view kTopFilePattern =
-    R"(annotations\.txt|(endpoints|profile)\.json|(launch|placement|status)\.bin|report\.html|spec\.toml|summary\.json|)"
-    R"(table\.txt|verdicts\.jsonl|cleaned\.itch\.zst|(order|report)_delays\.csv)";
+    R"(annotations\.txt|(endpoints|profile)\.json|(launch|placement|status|tape-profile)\.bin|report\.html|spec\.toml|)"
+    R"(summary\.json|table\.txt|verdicts\.jsonl|cleaned\.itch\.zst|(order|report)_delays\.csv)";
 constexpr std::string_view kSubdirectoryPattern =
     R"(builds|inputs|journal(\.partial)?|logs|old-disks|pending-results|served-replicas|unpacked(/package-data)?|work)";
 constexpr std::string_view kSubdirectoryFilePattern =
