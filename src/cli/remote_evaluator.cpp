@@ -38,6 +38,13 @@ StrategyResult RemoteEvaluator::evaluate_on_machine(const std::string& machine_n
   return result;
 }
 
+RunArchive RemoteEvaluator::open_archive() {
+  RunArchive archive(archive_.get_directory());
+  if (archive.is_journal_remote())
+    archive.set_store_opener([journal = open_journal()] { return journal->open_store(); });
+  return archive;
+}
+
 bool RemoteEvaluator::is_feed_intact(const RunReader& run) {
   std::call_once(feed_flag_, [&] {
     try {

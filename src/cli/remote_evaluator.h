@@ -18,6 +18,9 @@ class RemoteEvaluator {
   // answer. Any thread may call it.
   StrategyResult evaluate_on_machine(const std::string& machine_name, std::size_t strategy_index, const RunReader& run);
 
+  // As open_run for the running run, but with the file servers that the verdict tasks use.
+  RunArchive open_archive();
+
  private:
   MachineSpec find_machine(const std::string& name) const;
   // The servers of the replicas, which start again when the launcher has stored another placement.

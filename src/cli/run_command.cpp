@@ -85,7 +85,7 @@ class ParityJob {
         layout_(layout),
         previous_error_(previous.error),
         remote_evaluator_(archive, layout.cluster, previous.get_outcome()),
-        evaluator_(archive, previous.get_outcome(), [&archive] { return open_run(archive.get_directory()); }) {}
+        evaluator_(archive, previous.get_outcome(), [this] { return remote_evaluator_.open_archive(); }) {}
 
   // With finished_status, it only evaluates.
   RunResult run_to_end(const std::optional<RunStatus>& finished_status) {

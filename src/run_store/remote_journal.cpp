@@ -16,7 +16,11 @@ constexpr std::size_t kCopyThreadCount = 8;
 
 OpenRun make_read_request(const RunRecord& record) {
   OpenRun request{{.record = record, .is_read_only = true}};
-  request.plan.record.spec.text.clear();
+  // Every machine with a replica gets a copy, and a file server needs nothing of the strategies.
+  RunSpec& spec = request.plan.record.spec;
+  spec.text.clear();
+  spec.strategies.clear();
+  spec.cluster.journal_assignments.clear();
   return request;
 }
 

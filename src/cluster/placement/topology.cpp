@@ -134,7 +134,7 @@ std::vector<NodeSpec> build_topology(const RunSpec& spec, RunKind kind) {
   for (std::size_t role = 0; role < counts.size(); ++role) {
     for (std::uint32_t index = 0; index < counts[role]; ++index) nodes.push_back({"", static_cast<Role>(role), index});
   }
-  if (kind == RunKind::kParity) {
+  if (kind == RunKind::kParity && !spec.strategies.empty()) {
     for (const SessionPath path : kHostPaths) add_hosts(spec, path, nodes);
     add_publishers(spec, nodes);
   }
