@@ -55,8 +55,35 @@ Seeds differ by 3%, so only the first difference is certain. There are more move
 
 ## On separate machines
 
-Not measured yet.
+60 one-core VMs ran `bench/night.py --scale 0.15 --seed 8311 --strategies 72 --engines 10 --no-kills`, which has the strategies per machine of a night on 250. The rows are in the order of the runs, and every verdict was correct.
+
+| Balancer | Last verdict, s | Handovers |
+|---|---|---|
+| e8846b8c | 131.3 | 54 |
+| The second row above | 115.1 | 105 |
+| The last row above, with the books of all machines paced to 50% of a core | 119.9 | 88 |
+| **The last row above** | 113.0 | 103 |
+| e8846b8c | 125.8 | 45 |
+
+That is 11% in two pairs. The parts of the change were not measured separately on machines. A handover cost a busy session 0.1 to 0.3 s, so their number matters little while the controller is not saturated.
+
+**Wrong guess:** that pacing all machines would remove the slow start of a night. That run was no faster.
+
+In the [full night](../measurements/night-profiles.md#the-full-night-on-250-small-machines) on 250 machines, the busiest session's commits took 1.34 ms, where the probe's median took 1.28.
+
+### The news night
+
+The same 60 machines ran `--scale 0.1 --strategies 137 --engines 18 --no-kills`, which has the strategies per machine of a night on 131. The release ran only once for each shape, as the second run. Every verdict was correct.
+
+| Night | Last verdict, s | 5b9f063 | Ratio |
+|---|---|---|---|
+| News, seed 8321 | 177.4, 177.8, 176.1 | 408.7 | 2.3 |
+| Reference, seed 8322 | 99.9 | 178.8 | 1.8 |
+
+In each of the news nights, two or three of the last five sessions shared a machine. Probably they turned busy too late for a follower to catch up.
 
 ## Not built
 
 - Replays, engines and the feed's replicas do not leave a busy session's group, and its publisher still takes turns as a leader. They count only through the measured quorum.
+- A gateway still restores its books only at the login after a handover. The busiest sessions of the full night waited 2 to 6 s for their gateways in all, with up to six moves.
+- A session that is light during one episode of a news night counts as light for the rest of the day.

@@ -70,9 +70,23 @@ The last three rows are one pair each, on three clusters. Their machines used **
 
 A gain that two of three pairs show does not pay for about 900 lines in the commit path, a second kind of durable copy in the stored format, and more CPU time.
 
+## Again, with quiet peers
+
+[group-balancing](group-balancing.md) moves other sessions off the peers of the busiest ones, which the first attempt had lacked. So 96060062 was reverted once more, without a commit. Its policy stayed, the balancer took
+the quorum of a machine with a secondary for 1.25 times the measured one, and no session moved to a secondary's machine. 60 one-core VMs alternated `--scale 0.2 --seed 8331 --strategies 72 --engines 10 --no-kills`. Every verdict was correct.
+
+| | With secondaries | Without |
+|---|---|---|
+| Last verdict, s | 120.7, 119.5, 116.6 | 127.1, 117.7, 121.0 |
+| Commit of the busiest `live` session, us | 1,408, 1,370, 1,290 | 1,487, 1,376, 1,418 |
+| Machines' CPU seconds | 3,629, 3,723, 3,704 | 3,517, 3,334, 3,320 |
+| Packets, M | 9.2, 9.8, 10.0 | 8.9, 8.6, 8.5 |
+
+The night gained 2.5% on average, and lost in one pair, for 9% more CPU time. The share of the steps that were saved early was not recorded. The full night had by then taken 705 s without it, so it stays removed.
+
 ## Not built
 
-Revert the removal if a full night on many machines misses its target by less than a tenth. No full night ran with it, nor any with the 2.3 strategies per machine of 131. In this order:
+No full night ran with it, nor any with the 2.3 strategies per machine of 131. A third attempt would need, in this order:
 
 1. Move a session and its secondary together, to a triple that is idle, so that both follow the stream during the same handover.
 2. Report the stream's group to the controller. It guessed, and was sometimes wrong on machines with two replicas.

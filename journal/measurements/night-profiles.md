@@ -131,7 +131,40 @@ The ratio is under the target of 1.3, because the balancer finds machines that a
 
 - **The controller was [saturated](../bugs/cluster/low-disks-saturated-the-controller.md)** from about 125 s on, and changed three times. It excluded 28 machines for their round trips. At about 700 s, 69 machines counted as silent at once
   and returned within seconds, which moved 72 replicas. Whether that was the controller, a relay or the network is not known.
-- **Busy sessions still share machines** while two thirds of the cluster wait. The last one waited 0.19 ms per step for its core, which is 93 s.
+- **Busy sessions still share machines** while two thirds of the cluster wait. The last one waited 0.19 ms per step for its core, which is 93 s. Most of that [overlapped its quorums](../decisions/group-balancing.md#problem).
 - **The launcher had 3.8 GB** after 510 s, which a 4 GB machine could not give it. The portfolio's follower is the likely cause.
 - **Progress showed 0% for the first 50 s,** while the busy sessions advanced. A host with only a late starter reported nothing until the sequencer had reached 11:07. Such a host now counts only once the others pass its start.
 - The last tenth of the progress takes about 10 s, so the estimate of the remaining time is 90 s too long.
+
+## The full night on 250 small machines
+
+**The questions:** does the night meet 900 s once the busiest sessions get [fast machines with quiet peers](../decisions/group-balancing.md), and are its exports those of one machine?
+
+4f52decc ran on 249 workers, with seed 8301, a compressed tape and the three kills. Its verdicts were correct, and **all 33 export hashes equalled those of one machine**. The virtual network had 443 to 479 machines, of which the others
+ran other loads, and at that size it can delay the first packet to a peer. This cluster's median commit was 28% faster than that of the 500 machines above, so the two times do not show the balancer's gain.
+
+| | Seed 8301 |
+|---|---|
+| Command to last verdict | **705 s** |
+| Probe: best tenth, median and worst tenth of the writers, ms | 1.12, 1.28, 1.93 |
+| Limit: the busiest session's commits at the probe's median | 636 s for 499,002, so 1.11 times |
+| Start-up: half, 90%, last; tape, s | 1.7, 2.7, 3.5; 83 |
+| `sim`: half, 90% and the last machine, s | 407, 590, 700 |
+| `live` | 337, 590, 693 |
+| Verdicts | 403, 599, 704 |
+| Cores until 90%: computing, sending, disk, waiting, stolen | 43, 1.8, 3.0, 48, 4.6% |
+| The last session's round, p50 and p99 in us | 9, 982 |
+| Its quorum | 1,108, 7,122 |
+| Its wake-up | 12, 566 |
+| Its compute, commit, gateway, feed and fault, s | 59, 637, 0, 2.5, 0.1 |
+| Why the last were last | The last had 451,418 commits, on a machine that also received 5.6 GB and computed for 72% of the time. The next two had the most commits |
+| Machines excluded; sessions restarted; handed over | 2; 4; 585 |
+| CPU seconds: replicas; hosts; workers; gateways and engines; publishers | 11,500; 12,700; 6,900; 4,600; 2,500. Tunnels and the rest took 35,700 |
+| Network | 311 GB in 161 M packets |
+| The launcher's peak memory | 1.5 GiB |
+
+**What stands in the way.** The busiest session's step takes 1.39 ms, of which its commit is 1.34, so all else is 4% of the night. Its commit is within 5% of the idle probe's median, but 19% above the best tenth's. A machine's
+quorum drifts: its correlation after 60 s is 0.47. Only fewer commits, which predictors give, or a commit without a round trip would gain more than that.
+A [secondary instance](../decisions/secondary-instance.md#again-with-quiet-peers) gained 2.5%.
+
+The estimate of the remaining time was within 35 s of the truth from 160 s on.

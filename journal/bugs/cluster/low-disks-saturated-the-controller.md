@@ -7,4 +7,4 @@ running controller showed that. The simulation of 1,000 machines has no low disk
 
 A plan now finds the largest free size once, and searches only for a replica that could gain. No decision changes, so the existing tests of filling disks cover it. The gain was not measured on a cluster.
 
-**Still open:** a controller's own delay counts toward its peers' round trips.
+A controller now also subtracts twice the mean lateness of its own timers from each round trip. The next full night, on 250 machines, excluded none for its round trip, and kept its first controller.
