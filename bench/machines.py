@@ -34,14 +34,18 @@ def write_cluster_file(arguments: argparse.Namespace) -> None:
     all_roles = ["journal", *worker_roles]
     lines = ['secret_file = "secret"',
              'feed = "unicast"' if arguments.multicast_ttl is None else f"multicast_ttl = {arguments.multicast_ttl}"]
-    for names, roles, is_spare in (([arguments.launcher], ["sequencer", "coordinator"], False),
+    # Without dedicated machines, the planner chooses everything but the machine with the tape.
+    has_roles = bool(arguments.journals or arguments.engines)
+    launcher_roles = ["sequencer", "coordinator"] if has_roles else ["sequencer"]
+    for names, roles, is_spare in (([arguments.launcher], launcher_roles, False),
                                    (arguments.journals, ["journal"], False),
                                    (arguments.engines, ["engine"], False),
                                    (arguments.workers, worker_roles if arguments.journals else all_roles, False),
                                    (arguments.spares, all_roles, True)):
         if names:
-            lines += ["", "[[machine]]", f"name = {json.dumps(names)}", f"roles = {json.dumps(roles)}",
-                      f"spare = {json.dumps(is_spare)}"]
+            lines += ["", "[[machine]]", f"name = {json.dumps(names)}", f"spare = {json.dumps(is_spare)}"]
+            if has_roles or roles is launcher_roles:
+                lines.append(f"roles = {json.dumps(roles)}")
     arguments.output.write_text("\n".join(lines) + "\n")
 
 
