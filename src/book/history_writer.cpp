@@ -47,29 +47,40 @@ void HistoryWriter::write_history(OrderBook& book, MessageBatch messages, const 
   }
 }
 
+// A counting sort by level leaves only short comparison sorts.
 void HistoryWriter::build_queues(const OrderBook& book) {
   const std::span<const BookOrder> orders = book.get_orders();
-  links_.resize(orders.size());
-  last_slots_.resize(book.get_level_capacity());
-  for (const Side side : {Side::kBuy, Side::kSell}) {
-    std::vector<std::tuple<PriceRank, TapeKey, OrderSlot>> queue;
-    for (OrderSlot slot = 0; slot < orders.size(); ++slot) {
-      const BookOrder& order = orders[slot];
-      if (order.shares != 0 && book.get_side(order) == side) {
-        queue.emplace_back(~get_price_rank(side, order.price), order.key, slot);
-      }
-    }
-    std::ranges::sort(queue);
+  std::vector<std::uint32_t> offsets(book.get_level_capacity() + 1);
+  for (const BookOrder& order : orders) offsets[order.level] += order.shares != 0 ? 1 : 0;
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  std::vector<std::pair<TapeKey, OrderSlot>> entries(offsets.back());
+  links_.assign(orders.size(), {});
+  for (OrderSlot slot = 0; slot < orders.size(); ++slot) {
+    if (orders[slot].shares == 0) continue;
+    entries[--offsets[orders[slot].level]] = {orders[slot].key, slot};
+    links_[slot].shares = orders[slot].shares;
+  }
 
+  std::vector<std::tuple<PriceRank, LevelIndex, Side>> levels;
+  for (LevelIndex level = 0; level < book.get_level_capacity(); ++level) {
+    if (offsets[level] == offsets[level + 1]) continue;
+    const BookOrder& order = orders[entries[offsets[level]].second];
+    levels.emplace_back(~get_price_rank(book.get_side(order), order.price), level, book.get_side(order));
+  }
+  std::ranges::sort(levels);
+
+  last_slots_.resize(book.get_level_capacity());
+  for (const OrderSlot sentinel : {0, 1})
+    links_[sentinel].next = links_[sentinel].previous = last_slots_[sentinel] = sentinel;
+  for (const auto& [inverted_rank, level, side] : levels) {
+    const std::span queue = std::span(entries).first(offsets[level + 1]).subspan(offsets[level]);
+    std::ranges::sort(queue);
     const OrderSlot sentinel = get_side_index(side);
-    links_[sentinel] = {.next = sentinel, .previous = sentinel};
-    last_slots_[sentinel] = sentinel;
-    for (const auto& [inverted_rank, key, slot] : queue) {
-      const OrderSlot previous = std::exchange(links_[sentinel].previous, slot);
-      links_[previous].next = slot;
-      links_[slot] = {.next = sentinel, .previous = previous, .shares = orders[slot].shares};
-      last_slots_[orders[slot].level] = slot;
+    for (const auto& [key, slot] : queue) {
+      links_[slot].previous = std::exchange(links_[sentinel].previous, slot);
+      links_[slot].next = std::exchange(links_[links_[slot].previous].next, slot);
     }
+    last_slots_[level] = queue.back().second;
   }
 }
 
