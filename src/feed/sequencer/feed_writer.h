@@ -38,7 +38,6 @@ class FeedWriter {
   // As write_slice, but readers get the slice only after commit_slices, so that several slices share their waits.
   [[nodiscard]] bool append_slice(const EncodedSlice& slice);
   void commit_slices();
-  std::size_t get_uncommitted_slice_count() const { return unwritten_manifests_.size(); }
   // Seals every stream, the manifests last. `catalog` is complete.
   void seal_feed(const Catalog& catalog);
 

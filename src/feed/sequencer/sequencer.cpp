@@ -44,20 +44,28 @@ class Sequencer {
     const std::launch policy = is_pipelined ? std::launch::async : std::launch::deferred;
     const auto cut_next = [this] { return supplier_->cut_slice(); };
     std::future<CutSlice> cut_slice = std::async(policy, cut_next);
-    const auto encode_next = [&] {
-      const CutSlice slice = cut_slice.get();
-      if (!slice.manifest.info.is_last) cut_slice = std::async(policy, cut_next);
-      return encode_slice(slice);
+    // The slices of a batch commit together. It grows with the lead that the sequencer can have over its readers.
+    const auto encode_batch = [&](SliceIndex first_index) {
+      std::vector<EncodedSlice> batch;
+      while (batch.size() < std::min<std::size_t>(config_.max_batch_slices, 1 + first_index / 4)) {
+        const CutSlice slice = cut_slice.get();
+        if (!slice.manifest.info.is_last) cut_slice = std::async(policy, cut_next);
+        batch.push_back(encode_slice(slice));
+        if (slice.manifest.info.is_last) break;
+      }
+      return batch;
     };
-    std::future<EncodedSlice> encoded_slice = std::async(policy, encode_next);
+    std::future<std::vector<EncodedSlice>> next_batch = std::async(policy, encode_batch, 0);
     std::uint64_t message_count = 0;
     while (!catalog_.is_complete()) {
-      const EncodedSlice slice = encoded_slice.get();
-      if (!slice.manifest.info.is_last) encoded_slice = std::async(policy, encode_next);
+      const std::vector<EncodedSlice> batch = next_batch.get();
+      const SliceInfo& last = batch.back().manifest.info;
+      if (!last.is_last) next_batch = std::async(policy, encode_batch, last.index + 1);
       // A truncated file must not end the sessions. The data after end_time, however, must not delay a served venue.
-      if (slice.manifest.info.is_last && config_.end_time == kNever) write_tape_hash();
-      write_slice(slice);
-      message_count = slice.manifest.message_count;
+      if (last.is_last && config_.end_time == kNever) write_tape_hash();
+      for (const EncodedSlice& slice : batch) write_slice(slice);
+      writer_.commit_slices();
+      message_count = batch.back().manifest.message_count;
     }
     if (config_.end_time != kNever) write_tape_hash();
     writer_.seal_feed(catalog_);
@@ -130,10 +138,6 @@ class Sequencer {
           "{}: slice {} differs from the journal; the tape or its settings have changed since the run started",
           config_.tape_path.string(), index);
     }
-    // A batch grows with the lead that the sequencer can have over its readers.
-    const std::size_t batch_size = std::min<std::size_t>(config_.max_batch_slices, 1 + index / 4);
-    // Without a new manifest, the slice is inherited, and the records that it had lost are needed at once.
-    if (writer_.get_uncommitted_slice_count() % batch_size == 0 || slice.manifest.info.is_last) writer_.commit_slices();
     // Only the stored manifests of restored slices have their checkpoints.
     if (slice.manifest.info.index >= restored_slice_count_) catalog_.add_manifest(slice.manifest);
   }
