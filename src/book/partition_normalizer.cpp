@@ -105,6 +105,10 @@ class PartitionNormalizer::Implementation {
   void set_book_index(bool build_book_index) { build_book_index_ = build_book_index; }
 
   void ignore_locate(Locate locate) {
+    if (locate < directory_.size() && directory_[locate] != 0) {
+      std::erase(selected_instruments_, instruments_[directory_[locate]].get());
+      return instruments_[directory_[locate]].reset();
+    }
     add_directory_entry(locate);
     instruments_.emplace_back();
   }

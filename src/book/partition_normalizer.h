@@ -55,7 +55,7 @@ class PartitionNormalizer {
 
   // Applies to the following images. Turning it on again costs a sort of each book that has changed meanwhile.
   void set_book_index(bool build_book_index);
-  // Makes it skip the messages of a locate that it has not seen yet.
+  // Makes it skip the messages of a locate other than 0, and frees any book of it.
   void ignore_locate(Locate locate);
   // Calls allocate_image once, for a multiple of kImageAlignment bytes at that alignment, and writes every byte.
   // An indexed image is needed for every slice, even if `chunk` is empty.

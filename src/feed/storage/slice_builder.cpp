@@ -40,18 +40,34 @@ void SliceBuilder::restore_state() {
       config_.open_earlier_feed);
 }
 
+void SliceBuilder::restrict_symbols(std::span<const Symbol> symbols) {
+  std::unordered_set<std::uint64_t> remaining_symbols;
+  for (const Symbol symbol : symbols) {
+    if (selected_symbols_.contains(symbol.get_bits())) remaining_symbols.insert(symbol.get_bits());
+  }
+  selected_symbols_ = std::move(remaining_symbols);
+  if (!catalog_) return;
+  const ChunkSelection previous_selection = std::exchange(selection_, config_.partitions);
+  for (const Listing& listing : catalog_->get_listings()) {
+    if (selected_symbols_.contains(listing.symbol.get_bits())) selection_.add_locate(listing.locate);
+    if (previous_selection.has_locate(listing.locate)) ignore_locate(listing.locate);
+  }
+}
+
+// Does nothing if the locate is selected.
+void SliceBuilder::ignore_locate(Locate locate) {
+  if (selection_.has_locate(locate)) return;
+  std::optional<PartitionNormalizer>& normalizer = normalizers_[get_partition(locate)];
+  normalizer ? normalizer->ignore_locate(locate) : ignored_locates_[get_partition(locate)].push_back(locate);
+}
+
 // A chunk may have messages of an unselected instrument although no earlier chunk had its listing.
 void SliceBuilder::add_locates(std::span<const Listing> listings, std::span<const Locate> unlisted_locates) {
-  const auto ignore_locate = [this](Locate locate) {
-    if (selection_.has_locate(locate)) return;
-    std::optional<PartitionNormalizer>& normalizer = normalizers_[get_partition(locate)];
-    normalizer ? normalizer->ignore_locate(locate) : ignored_locates_[get_partition(locate)].push_back(locate);
-  };
   for (const Listing& listing : listings) {
     if (selected_symbols_.contains(listing.symbol.get_bits())) selection_.add_locate(listing.locate);
     ignore_locate(listing.locate);
   }
-  std::ranges::for_each(unlisted_locates, ignore_locate);
+  for (const Locate locate : unlisted_locates) ignore_locate(locate);
 }
 
 std::optional<BuiltSlice> SliceBuilder::build_slice(const SliceAllocator& allocate_image) {

@@ -51,10 +51,13 @@ class SliceBuilder {
 
   // Blocks until the source supplies the next slice. Returns nullopt at its end.
   std::optional<BuiltSlice> build_slice(const SliceAllocator& allocate_image);
+  // Reads and builds no further instruments than `symbols`, apart from whole partitions. It adds none.
+  void restrict_symbols(std::span<const Symbol> symbols);
 
  private:
   PartitionNormalizer& get_normalizer(PartitionId partition);
   void restore_state();
+  void ignore_locate(Locate locate);
   void add_locates(std::span<const Listing> listings, std::span<const Locate> unlisted_locates);
 
   JournalStore& store_;

@@ -42,6 +42,16 @@ std::vector<RingSlice> HostWindow::list_slices() {
   return slices;
 }
 
+void HostWindow::set_remaining_sessions(std::vector<SessionAssignment> sessions) {
+  const std::scoped_lock lock(mutex_);
+  remaining_sessions_ = std::move(sessions);
+}
+
+std::optional<std::vector<SessionAssignment>> HostWindow::take_remaining_sessions() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(remaining_sessions_, std::nullopt);
+}
+
 bool HostWindow::is_full() {
   const std::scoped_lock lock(mutex_);
   return is_full_;

@@ -21,8 +21,12 @@ class HostWindow {
   SliceIndex inherit_slices(HostWindow& parent);
   std::vector<RingSlice> list_slices();
 
-  // The window's slices have the instruments of these sessions.
+  // The window's slices have the instruments of these sessions, as long as they have not ended.
   const std::vector<SessionAssignment>& get_sessions() const { return sessions_; }
+  // Takes the unfinished sessions of all the host's windows, since any of them may move to this one.
+  void set_remaining_sessions(std::vector<SessionAssignment> sessions);
+  // Returns those sessions if they have changed since the previous call.
+  std::optional<std::vector<SessionAssignment>> take_remaining_sessions();
 
   // Returns the bytes of slices beyond which it builds only what its workers need. The rest of the ring's budget lets a
   // trailing window open.
@@ -88,6 +92,7 @@ class HostWindow {
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable demand_changed_;
   bool is_throttled_;
+  std::optional<std::vector<SessionAssignment>> remaining_sessions_;
   PoolDemand demand_{.slices = {}, .indexed_low = 0, .is_ready = false};
   SliceIndex first_tick_index_ = 0;  // In the ring. Whole journal slices precede it, from which the workers recover.
   std::deque<RetainedSlice> retained_;

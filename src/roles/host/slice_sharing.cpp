@@ -84,6 +84,7 @@ void SliceExporter::update_slices() {
   for (; !slices_.empty() && !is_first_slice_needed(); slices_.pop_front()) size_ -= slices_.front().memory.size;
 
   Channel* channel = channels_.find_channel(importer_id_);
+  has_importer_ = channel != nullptr && (!slices_.empty() || request_.index >= end_index_);
   // One slice may be on its way to this loop, and the mean size may grow.
   constexpr SliceIndex kSpareSliceCount = 3;
   is_full_ = channel != nullptr && slices_.size() > kSpareSliceCount &&

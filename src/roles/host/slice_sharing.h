@@ -29,6 +29,8 @@ class SliceExporter {
 
   // Any thread may call it, with ascending slices.
   void add_slice(const RingSlice& memory, const BuiltSlice& slice);
+  // Returns whether an importer is near enough to copy the next slices. Any thread may call it.
+  bool has_importer() const { return has_importer_; }
   // Blocks while a further slice might leave the importer behind and can_wait holds, but at most for `timeout`. Call it
   // on another thread than the loop's.
   void wait_for_importer(const std::function<bool()>& can_wait, Duration timeout);
@@ -49,6 +51,7 @@ class SliceExporter {
   std::size_t size_ = 0;
   SliceIndex end_index_ = 0;
   SliceImportRequest request_;
+  std::atomic<bool> has_importer_ = false;
   std::atomic<bool> is_full_ = false;
   bool has_timed_out_ = false;  // wait_for_importer then waits no more until the importer has caught up or left.
   ChannelServer::ChannelId importer_id_ = 0;

@@ -117,7 +117,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
     std::optional<Books> books;
     for (SliceIndex index = has_ticks_ ? 0 : first_slice;; ++index) {
       if (const SliceIndex next_slice = window_.wait_for_space(index); next_slice != index) return next_slice;
-      if (exporter_) {
+      if (exporter_ && !remaining_symbols_) {
         const auto is_ahead = [index] { return get_pacing_table().is_ahead(static_cast<double>(index)); };
         exporter_->wait_for_importer(is_ahead, kSliceExportTimeout);
       }
@@ -129,6 +129,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
         books.reset();
       } else {
         if (!books) open_books(books.emplace(), store, shard_index, has_ticks_ ? first_slice : index);
+        drop_ended_sessions(*books->builder);
         const BulkPacer pacer(index, window_.is_prefetch(index) || is_catching_up(index));
         const Duration start_cpu_time = get_thread_cpu_time();
         part = books->builder->build_slice(allocate_image);
@@ -143,7 +144,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       }
       std::optional<RingSlice> slice = assembler_.add_part(shard_index, *part);
       if (!slice) continue;
-      if (exporter_) exporter_->add_slice(*slice, *part);
+      if (exporter_ && !remaining_symbols_) exporter_->add_slice(*slice, *part);
       // No later slice completes without this shard, so slices are published in order.
       window_.publish_slice(std::move(*slice), part->manifest);
       config_.on_advance();
@@ -151,6 +152,24 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       window_.throttle_slice();
       if (part->view.info.is_last) return window_.wait_for_space(kNoSlice - 1);
     }
+  }
+
+  // A session that has left would otherwise cost its feed and books for the rest of the day. Its replays still need
+  // them, so they stay while the `replay` host copies the slices.
+  void drop_ended_sessions(SliceBuilder& builder) {
+    if (exporter_ && !remaining_symbols_ && exporter_->has_importer()) return;
+    const auto sessions = window_.take_remaining_sessions();
+    if (!sessions) return;
+    const SymbolSelection selection = select_symbols(*sessions);
+    if (selection.is_all) return;
+    builder.restrict_symbols(remaining_symbols_.emplace(selection.symbols));
+    ++get_counter("subscriptions_narrowed");
+  }
+
+  SymbolSelection select_symbols(const std::vector<SessionAssignment>& sessions) const {
+    return unite_selections(sessions, [this](const SessionAssignment& session) {
+      return spec_.strategies[session.strategy_index].sim.strategy.symbols;
+    });
   }
 
   // Books are given up only at a checkpoint, so that restoring them never costs more than the imports have saved.
@@ -171,6 +190,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       return directory.open_feed(store, ReadMode::kFollow, index, get_bulk_thread_count());
     };
     books.builder.emplace(store, *books.source, std::move(config));
+    if (remaining_symbols_) books.builder->restrict_symbols(*remaining_symbols_);
   }
 
   SliceBuilderConfig make_builder_config(std::size_t shard_index, SliceIndex first_slice) const {
@@ -179,11 +199,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       if (engine_index % shard_count_ == shard_index)
         partitions |= get_engine_partitions(engine_index, spec_.cluster.engines);
     }
-    const std::vector<SessionAssignment>& sessions = window_.get_sessions();
-    const auto get_symbols = [this](const SessionAssignment& session) {
-      return spec_.strategies[session.strategy_index].sim.strategy.symbols;
-    };
-    return {.selection = unite_selections(sessions, get_symbols),
+    return {.selection = select_symbols(window_.get_sessions()),
             .excluded_partitions = ~partitions,
             .build_book_index = builds_book_index_,
             .can_omit_book_index = std::bind_front(&WindowBuilder::can_omit_book_index, this),
@@ -203,6 +219,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   // The streams had these when the window opened: the matching, and the delivery, of all earlier slices.
   SliceIndex matched_end_ = 0;
   SliceIndex delivered_end_ = 0;
+  std::optional<std::vector<Symbol>> remaining_symbols_;  // Once a session has ended.
   SliceAssembler assembler_{config_.ring, shard_count_};
   std::optional<SliceImporter> importer_;
   std::optional<EventLoop> export_loop_;

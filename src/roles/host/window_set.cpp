@@ -66,9 +66,14 @@ void WindowSet::handle_main_advance() {
 DemandReport WindowSet::update_demand() {
   const auto demands = pool_.update_demand();
   DemandReport report{.is_ready = demands[kMainWindow].is_ready};
+  // Engines keep sending a partition to a host that has subscribed to it, so only publishers save anything.
+  const bool has_fewer_sessions =
+      std::exchange(ended_session_count_, pool_.get_ended_count()) != pool_.get_ended_count() &&
+      are_hosts_independent(context_);
   for (WindowIndex index = 0; index < kMaxWindowCount; ++index) {
     Slot& slot = slots_[index];
     if (!slot.window) continue;
+    if (has_fewer_sessions) slot.window->set_remaining_sessions(pool_.list_sessions());
     slot.window->set_demand(demands[index]);
     slot.low = demands[index].slices.low;
     if (index == kMainWindow) continue;

@@ -47,6 +47,7 @@ class WindowSet {
   const EventLoop::Callback on_change_;
   const bool has_ticks_;
   std::array<Slot, kMaxWindowCount> slots_;
+  std::size_t ended_session_count_ = 0;  // That the windows know.
   bool is_peer_waiting_ = false;
   std::uint32_t sample_count_ = 0;     // Of this period.
   std::uint32_t peer_wait_count_ = 0;  // Those of them with is_peer_waiting_.

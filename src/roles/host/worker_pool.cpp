@@ -239,6 +239,7 @@ void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
 
 void WorkerPool::end_session(Worker& worker) {
   worker.has_ended = true;
+  ++ended_count_;
   report_positions();
   report_handovers();
   on_demand_change_();

@@ -34,6 +34,8 @@ class WorkerPool {
 
   // Returns the first journal slice that a suspended session needs when it resumes, or kNoSlice.
   SliceIndex get_suspended_slice() const { return suspended_slice_; }
+  // Of the sessions that have ended since the start.
+  std::size_t get_ended_count() const { return ended_count_; }
   // Returns the sessions that are neither sealed nor suspended.
   std::vector<SessionAssignment> list_sessions() const;
   // Returns whether another host has taken the session over.
@@ -91,6 +93,7 @@ class WorkerPool {
   PythonTemplates python_templates_{loop_, "internal-template", context_.get_spec().cluster.callback_timeout};
   SealChecker seal_checker_;
   std::list<Worker> workers_;
+  std::size_t ended_count_ = 0;
   SliceIndex suspended_slice_ = kNoSlice;
   std::vector<HandoverStatus> reported_handovers_;
   // As of the last update_demand.

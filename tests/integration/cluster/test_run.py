@@ -121,6 +121,23 @@ def test_session_with_few_steps_needs_no_book_index_on_live_unless_its_worker_re
         assert ("slices_indexed_privately" in counters) == bool(faults)
 
 
+def test_hosts_drop_the_instruments_of_a_session_that_has_ended(tmp_path):
+    tape = generate_tape(tmp_path / "wide.itch", 200_000, 300)
+    (tmp_path / "brief.py").write_text("import lomond\nclass Brief(lomond.Strategy):\n"
+                                       "    def on_book_update(self, context, event):\n"
+                                       "        raise RuntimeError('ends')\n")
+    symbols = [f"S{rank:04}" for rank in range(2, 290)]
+    text = NOISY_ENVIRONMENT + f'[[strategy]]\npython = "{tmp_path}/brief.py"\nsymbols = {symbols}\n' \
+        '[[strategy]]\ntype = "market_maker"\nsymbols = ["S0001", "S0002", "S0007"]\n' \
+        '[cluster]\nfeed = "unicast"\nhosts = 1\nslice_messages = 1000\n'
+    run = run_spec(tmp_path, tape, text, expected_status=3)
+    assert read_verdicts(run)["market_maker"] == IDENTICAL
+    assert read_summary(run)["counters"]["subscriptions_narrowed"] > 0
+    alone = run_spec(tmp_path, tape, text, "--strategy", "market_maker", name="alone")
+    for stream in ("inputs", "reports"):
+        assert export_rows(run, "live", stream, "market_maker") == export_rows(alone, "live", stream, "market_maker")
+
+
 def test_one_strategy_alone_gives_the_same_reports_and_another_seed_does_not(tmp_path, tape, reference_run):
     expected = export_stream(reference_run, "live", "reports", "pairs")
     alone = run_spec(tmp_path, tape, SPEC, "--strategy", "pairs")

@@ -43,6 +43,35 @@ TEST(SliceBuilderTest, RestoresBooksFromAnotherSourceThanTheChunkStreams) {
   }
 }
 
+TEST(SliceBuilderTest, RestrictedSymbolsKeepTheirEventsAndTheOthersEnd) {
+  const TapeFile tape(generate_test_tape(30'000, 300));
+  MemoryStore store;
+  run_sequencer(store, {.tape_path = tape.get_path(), .slice_messages = 200, .checkpoint_slices = 4});
+  std::vector<Symbol> symbols;
+  for (int rank = 1; rank <= 300; ++rank) symbols.emplace_back(fmt::format("S{:04}", rank));
+  const std::span remaining_symbols = std::span(symbols).first(150);
+  // Before the first listing, among the listings, and later.
+  for (const SliceIndex restriction_slice : {0, 1, 40}) {
+    std::array sources{JournalChunkSource(store, ReadMode::kCommitted),
+                       JournalChunkSource(store, ReadMode::kCommitted)};
+    const SliceBuilderConfig config{.selection = {false, symbols}, .build_book_index = true};
+    SliceBuilder full_builder(store, sources[0], config);
+    SliceBuilder builder(store, sources[1], config);
+    std::array<ImageMemory, 2> memories;
+    while (const auto expected = full_builder.build_slice(memories[0].get_allocator())) {
+      if (expected->view.info.index == restriction_slice) builder.restrict_symbols(remaining_symbols);
+      const SliceView view = builder.build_slice(memories[1].get_allocator()).value().view;
+      for (const auto& [key, symbol, locate] : view.listings) {
+        const bool is_built = view.info.index < restriction_slice || std::ranges::count(remaining_symbols, symbol) > 0;
+        const ByteSpan expected_image = is_built ? expected->view.partitions[get_partition(locate)] : ByteSpan();
+        ASSERT_TRUE(
+            std::ranges::equal(std::as_bytes(get_instrument_events(view.partitions[get_partition(locate)], locate)),
+                               std::as_bytes(get_instrument_events(expected_image, locate))));
+      }
+    }
+  }
+}
+
 TEST(SliceBuilderTest, OmittingTheBookIndexChangesNoEventAndNoLaterBook) {
   const TapeFile tape(generate_test_tape(4'000, 4));
   MemoryStore store;
