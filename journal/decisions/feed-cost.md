@@ -9,16 +9,16 @@ price of a writer. The tape took 130 s on 8 cores.
 
 ## Where the bytes go
 
-No defect causes them. These are copies of the tape, computed from the generator's shares and the strategies of seed 8103.
+These are copies of the tape, computed from the generator's shares and the strategies of seed 8103.
 
 | Reader | Copies |
 |---|---|
 | The 300 subscriptions, for one path | 16.6, of which quoters and cancellers have 3.6 |
 | Both paths, since nearly every session has a machine of its own | Up to 33 |
 | The leaders of four groups, and the engines | 4 |
-| 880 moves, and replays that had lost their `sim` host's pace | The remainder, at least 5 |
+| 880 moves, their sources, which kept the instruments of sessions that had left, and replays that had lost their `sim` host's pace | The remainder, at least 5 |
 
-The least for this placement is thus about 180 GB. Only the placement can halve it. The 180 strategies that are no quoters or cancellers have 13 of the 16.6 copies, and a fifth of the steps:
+The least for this placement is thus 180 to 200 GB. Only the placement can halve it. The 180 strategies that are no quoters or cancellers have 13 of the 16.6 copies, and a fifth of the steps:
 
 | Those 180 share hosts, each with up to 60% of the tape and this many steps | Hosts for a path | Their copies | All copies, for both paths |
 |---|---|---|---|
@@ -84,8 +84,45 @@ One strategy without `on_save` on 60 instruments, with 17 M of 80 M messages, ra
 
 That run has one live host, so both builds took the passed slices from the journal. On a cluster, a follower that was ahead of the slowest host had received them as packets.
 
+## On separate machines
+
+24 one-core machines and a launcher with 8 cores ran `bench/night.py --scale 0.08 --seed 7511 --strategies 15 --engines 3 --no-kills --compress-tape`, with 2 M live orders and slices of 524,288 messages, without predictors. The builds alternated, and every
+verdict was correct. The new one has all other changes of that day too, among them a balancer that moves more, but a source still keeps its instruments. Its first run was the machines' first.
+
+| | e8846b8c | New |
+|---|---|---|
+| Handovers | 3, 3, 6 | 14, 14, 10 |
+| CPU seconds of the hosts' books | 26.7, 28.7, 28.1 | 27.9, 24.5, 23.9 |
+| Of the `replay` hosts | 9.3, 10.0, 9.9 | 8.0, 5.7, 5.9 |
+| Slices that those copied | 896, 781, 805 | 869, 1,020, 1,051 |
+| MB forwarded | 1,129, 1,133, 1,178 | 1,253, 1,201, 1,152 |
+
+So the books cost a tenth less despite three times the handovers, and **no byte was saved**. In so short a night, a quarter of the books' time is the first touch of the rings.
+
+A full night on 249 machines, with the changes up to the `sim` host's wait and 585 handovers, sent 311 GB and used 38,300 CPU seconds: replicas 11,500, hosts 12,700, gateways 4,300, publishers 2,500. **Neither half is reached.** It showed two more things:
+
+| Finding | Response |
+|---|---|
+| Live hosts received 334 M packets, where the subscriptions fill about 300 M. A source kept the instruments of sessions that had left | It drops them at the next slice. That has tests, and its gain is not measured |
+| `live` sessions waited 6,200 s for gateways instead of 800, and their longest stall was 12 s. The busiest waited 4 s | None. The likely cause is that a light session's host is now faster than its gateway's copy, so that the wait for books has only moved |
+
+## The sequencer
+
+It already sent one copy. It used two of the eight cores for 150 ns per message, and one thread both decompressed and cut the tape. These are the seconds until the tape above was sealed, with three observers and 8 groups for the feed. About 1 s of each is the start.
+
+| Build | Seconds |
+|---|---|
+| e8846b8c | 7.8, 7.8, 7.8 |
+| All cores, and a thread that reads ahead (2608aff1) | 6.3 |
+| Also the next batch is compressed during a commit | 6.1, 5.7, 6.1 |
+
+The full night on 249 machines, with the second row, took 83 s instead of 99 to 130. Reading and decompressing need about 35 s, so the tape is not yet the limit. With one group for the feed, which is the default for 24 machines, both builds took 10 to 13 s.
+The one-core machines that store the feed therefore probably set the pace.
+
 ## Not built
 
+- More than 8 groups for the feed. A cluster of hundreds could spread its replicas further.
+- A gateway keeps the instruments of a session that has left for 256 slices.
 - Gathering the light sessions on few machines once their steps are known, which is after about 15 s. It needs a successor host for many sessions from many sources.
 - An image that refers to its predecessor's resting orders. It would have 110 bytes per message instead of 250, but no longer be one block.
 - Codes for times and references that fit each section. They would save 6% of a generated tape's bytes, by calculation, and need a new format.

@@ -67,6 +67,6 @@ The first 6 s pass without a measurement, which is a tenth of these runs and not
 [pacing](pacing.md) has the full night, which showed that these rules followed noise, and the longer averages that replaced them.
 
 - Ended hosts stay in the configuration, and balancing stops at 12,288 nodes.
-- A source keeps building the books of sessions that have left. Replays do not follow their `sim` session, and are not balanced.
+- Replays do not follow their `sim` session, and are not balanced.
 - A session's wait per step also depends on its group's other two machines. No replica moves for that reason.
 - Nodes that leave a machine on request still appear as restarts in the report.
