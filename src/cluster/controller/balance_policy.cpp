@@ -52,7 +52,7 @@ PlacementModel BalancePolicy::model_placement(const ConfigurationDraft& draft,
       }
       const bool is_movable = measurement->machine == machine && draft.view.now >= next_move_times_[session] &&
                               draft.machines[machine].exclusion == Exclusion::kNone &&
-                              is_session_movable(draft, index, session);
+                              is_session_movable(draft, index, session) && !draft.get_spec(index).reserves_machine;
       const auto target = targets.find(session);
       sessions.push_back({{*measurement, index, is_movable}, target == targets.end() ? machine : target->second});
     }

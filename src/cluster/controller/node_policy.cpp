@@ -14,6 +14,16 @@ bool may_have_tape(const ConfigurationDraft& draft, MachineIndex machine) {
   return view.health.has_tape && (view.version != 0 || draft.setup.machines[machine].has_role(Role::kSequencer));
 }
 
+void avoid_reserved_machines(const ConfigurationDraft& draft, std::vector<MachineIndex>& targets) {
+  std::vector<bool> is_reserved(draft.machines.size());
+  for (NodeIndex index = 0; index < draft.setup.topology.size(); ++index) {
+    const MachineIndex machine = draft.nodes[index].machine;
+    if (draft.setup.topology[index].reserves_machine && machine != kNoMachine) is_reserved[machine] = true;
+  }
+  const auto has_reservation = [&](MachineIndex machine) -> bool { return is_reserved[machine]; };
+  if (!std::ranges::all_of(targets, has_reservation)) std::erase_if(targets, has_reservation);
+}
+
 std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeIndex index, Exclusion max_exclusion) {
   const NodeAssignment& node = draft.nodes[index];
   const Role role = draft.get_spec(index).role;
@@ -32,6 +42,7 @@ std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeInde
     return draft.view.machines[machine].health.load.is_memory_low(draft.setup.settings);
   };
   if (!std::ranges::all_of(targets, lacks_memory)) std::erase_if(targets, lacks_memory);
+  if (draft.setup.has_predictors) avoid_reserved_machines(draft, targets);
   return targets;
 }
 

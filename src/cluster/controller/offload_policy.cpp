@@ -14,6 +14,8 @@ namespace {
 // Of the median machine's position, and of its pace relative to what remains.
 constexpr double kMaxLaggingShare = 0.75;
 constexpr double kMinTargetShare = 0.9;
+// Of the longest remaining time. The run does not wait for a saturated machine with less.
+constexpr double kMinCriticalShare = 0.6;
 // In slices. A smaller lag is within a host's window.
 constexpr double kMinLagSliceCount = 12;
 constexpr double kMinTargetIdleShare = 0.2;
@@ -23,6 +25,10 @@ constexpr double kMinRemainingShare = 0.5;
 // A follower catches up within this time early in a run.
 constexpr Duration kSourceSettleTime = 20 * kSecond;
 constexpr Duration kTargetSettleTime = 10 * kSecond;
+
+double find_position(const ClusterView& view, MachineIndex machine, double default_position) {
+  return view.machines[machine].health.slowest_position.value_or(default_position);
+}
 
 // In the unit of SessionLoad, at the recent pace.
 std::optional<double> find_remaining_time(const MachineHealth& health) {
@@ -101,19 +107,22 @@ void OffloadPolicy::offload_machines(ConfigurationDraft& draft) {
 // One that is catching up needs no help either.
 std::vector<MachineIndex> OffloadPolicy::list_lagging_machines(const ConfigurationDraft& draft,
                                                                double median_position) {
-  const auto get_position = [&](MachineIndex machine) {
-    return draft.view.machines[machine].health.slowest_position.value_or(median_position);
-  };
+  const auto get_position = [&](MachineIndex machine) { return find_position(draft.view, machine, median_position); };
   const double median_time = compute_machine_median(draft.view, find_remaining_time);
+  double max_time = 0;
+  for (const MachineView& machine : draft.view.machines)
+    max_time = std::max(max_time, find_remaining_time(machine.health).value_or(0));
   std::vector<MachineIndex> lagging_machines;
   for (MachineIndex machine = 0; machine < machines_.size(); ++machine) {
     const MachineHealth& health = draft.view.machines[machine].health;
+    const double time = find_remaining_time(health).value_or(0);
+    const bool is_critical =
+        machines_[machine].idle_share < kMinTargetIdleShare && time >= kMinCriticalShare * max_time;
     const bool has_time_left = std::ranges::any_of(
         health.session_loads, [](const SessionLoad& load) { return load.remaining_share > kMinRemainingShare; });
     if (!has_time_left || !draft.view.is_responsive(machine) || draft.machines[machine].exclusion != Exclusion::kNone ||
         get_position(machine) >= std::min(kMaxLaggingShare * median_position, median_position - kMinLagSliceCount) ||
-        kMaxLaggingShare * find_remaining_time(health).value_or(0) <= median_time ||
-        (machines_[machine].idle_share >= kMinTargetIdleShare && !is_bound_by_commits(health)))
+        kMaxLaggingShare * time <= median_time || !(is_critical || is_bound_by_commits(health)))
       continue;
     if (lagging_machines_.observe_condition(machine, draft.view.now) >= draft.setup.settings.min_slow_duration &&
         draft.view.now >= machines_[machine].settle_time)
@@ -125,16 +134,18 @@ std::vector<MachineIndex> OffloadPolicy::list_lagging_machines(const Configurati
 
 std::vector<MachineIndex> OffloadPolicy::take_targets(const ConfigurationDraft& draft, NodeIndex host,
                                                       double median_position, std::size_t count) {
+  const auto is_idle = [this](MachineIndex machine) { return machines_[machine].idle_share >= kMinTargetIdleShare; };
+  const auto get_position = [&](MachineIndex machine) { return find_position(draft.view, machine, median_position); };
   std::vector<MachineIndex> targets = list_targets(draft, host);
   std::erase_if(targets, [&](MachineIndex machine) {
     const MachineView& view = draft.view.machines[machine];
     return draft.setup.machines[machine].is_spare || draft.view.now < machines_[machine].settle_time ||
-           machines_[machine].idle_share < kMinTargetIdleShare || view.must_pace_books ||
-           is_bound_by_commits(view.health) ||
-           view.health.slowest_position.value_or(median_position) < kMinTargetShare * median_position;
+           view.must_pace_books || is_bound_by_commits(view.health) ||
+           get_position(machine) < (is_idle(machine) ? kMinTargetShare : 1) * median_position;
   });
   std::ranges::stable_sort(targets, std::greater(), [&](MachineIndex machine) {
-    return machines_[machine].idle_share * draft.setup.machines[machine].core_count;
+    const double idle_core_count = machines_[machine].idle_share * draft.setup.machines[machine].core_count;
+    return std::pair(is_idle(machine) ? idle_core_count : 0, get_position(machine));
   });
   targets.resize(std::min({targets.size(), count, draft.setup.settings.max_hosts_per_split}));
   for (const MachineIndex target : targets) machines_[target].settle_time = draft.view.now + kTargetSettleTime;

@@ -18,7 +18,7 @@ class OffloadPolicy {
   };
 
   std::vector<MachineIndex> list_lagging_machines(const ConfigurationDraft& draft, double median_position);
-  // Returns the least busy machines that keep up with the median, one for each of `count` hosts if there are so many.
+  // Returns up to `count` machines that keep up with the median: the least busy, and then those furthest ahead.
   std::vector<MachineIndex> take_targets(const ConfigurationDraft& draft, NodeIndex host, double median_position,
                                          std::size_t count);
   // Returns whether it has moved anything.

@@ -113,7 +113,7 @@ class LayoutPlanner {
     plan_journal_groups();
     update_topology();
     model_.add_stream_loads(spec_, layout_.topology);
-    set_wide_loads();
+    mark_reserving_nodes();
     place_nodes_before(layout_.topology.size());
     return layout_;
   }
@@ -205,28 +205,27 @@ class LayoutPlanner {
     place_selected_nodes(separate_replays);
   }
 
-  // Returns its `live` host, its gateway and its `replay` host.
-  std::array<NodeIndex, 3> list_wide_nodes(const WideStrategy& strategy) const {
+  // Returns its three hosts and its gateway.
+  std::array<NodeIndex, 4> list_wide_nodes(const WideStrategy& strategy) const {
     const NodeIndex live_index = get_host_index(spec_, {SessionPath::kLive, strategy.strategy_index});
-    const NodeIndex replay_index = get_host_index(spec_, {SessionPath::kReplay, strategy.strategy_index});
-    return {get_node_index(shape_, Role::kHost, live_index), get_node_index(shape_, Role::kGateway, live_index),
-            get_node_index(shape_, Role::kHost, shape_.hosts + shape_.sim_hosts + replay_index)};
+    const NodeIndex sim_index = get_host_index(spec_, {SessionPath::kSim, strategy.strategy_index});
+    const NodeIndex sim_host = get_node_index(shape_, Role::kHost, shape_.hosts + sim_index);
+    return {get_node_index(shape_, Role::kHost, live_index), sim_host, sim_host + shape_.sim_hosts,
+            get_node_index(shape_, Role::kGateway, live_index)};
   }
 
   // The packer has placed their `live` and `sim` hosts.
   void place_wide_strategies() {
     for (const WideStrategy& strategy : wide_strategies_) {
-      const auto [live_host, gateway, replay_host] = list_wide_nodes(strategy);
+      const auto [live_host, sim_host, replay_host, gateway] = list_wide_nodes(strategy);
       layout_.placement[gateway] = strategy.gateway_machine;
       layout_.placement[replay_host] = strategy.replay_machine;
     }
   }
 
-  // The model has the books of these nodes in other hosts' loads. Their machines must not look empty to a failover.
-  void set_wide_loads() {
+  void mark_reserving_nodes() {
     for (const WideStrategy& strategy : wide_strategies_) {
-      const auto [live_host, gateway, replay_host] = list_wide_nodes(strategy);
-      layout_.topology[gateway].load = layout_.topology[replay_host].load = layout_.topology[live_host].load;
+      for (const NodeIndex index : list_wide_nodes(strategy)) layout_.topology[index].reserves_machine = true;
     }
   }
 

@@ -60,6 +60,7 @@ struct NodeSpec {
   std::optional<NodeIndex> live_host;          // Gateways and publishers: the node whose machine it should share.
   double load = 1;                             // For placement; see load_model.h.
   bool is_added_for_move = false;              // Its first process replaces none that has failed.
+  bool reserves_machine = false;               // See wide_strategies.h.
 };
 
 // Sets `field` only if it is 0.

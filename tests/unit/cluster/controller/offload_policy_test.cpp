@@ -90,6 +90,22 @@ TEST_F(OffloadPolicyTest, AvoidsTargetsThatAreBehindOrServeASlowSession) {
   EXPECT_EQ(run_policy().at("sim/3"), 4U);
 }
 
+TEST_F(OffloadPolicyTest, AvoidsTheMachineOfAWideStrategy) {
+  setup.topology.back().reserves_machine = true;
+  EXPECT_EQ(run_policy().at("sim/3"), 6U);
+}
+
+TEST_F(OffloadPolicyTest, TakesTheMachineThatIsFurthestAheadIfAllAreSaturated) {
+  for (MachineView& machine : view.machines) machine.health.load.idle_share = 0.05;
+  get_health(3).slowest_position = 130;
+  EXPECT_EQ(run_policy().at("sim/3"), 3U);
+}
+
+TEST_F(OffloadPolicyTest, IgnoresASaturatedMachineThatEndsLongBeforeTheLast) {
+  get_health(7).session_loads[0].total_time = 0.5;
+  EXPECT_EQ(run_policy(), Placement());
+}
+
 TEST_F(OffloadPolicyTest, IgnoresAShortLag) { EXPECT_EQ(run_policy(4 * kSecond), Placement()); }
 
 TEST_F(OffloadPolicyTest, IgnoresAMachineThatWaitsForAnother) {

@@ -287,6 +287,7 @@ TEST_F(WideStrategyTest, HasTheFastestMachinesToItselfWithPredictors) {
       publishers.push_back(node.role_index);
       continue;
     }
+    EXPECT_TRUE(node.reserves_machine) << node.name;
     std::vector<std::string>& names = nodes[layout.placement[index]];
     if (node.sessions.empty()) names.emplace_back(get_name(node.role));
     for (const SessionAssignment session : node.sessions) names.push_back(get_stream(spec, session));
@@ -298,8 +299,7 @@ TEST_F(WideStrategyTest, HasTheFastestMachinesToItselfWithPredictors) {
   EXPECT_EQ(nodes, expected);
   EXPECT_EQ(publishers.size(), 4U);
   EXPECT_EQ(spec.cluster.busy_publishers, publishers);
-  const std::vector<double> loads = sum_loads(layout.topology, layout.placement, cluster.machines.size());
-  for (const auto& [machine, names] : nodes) EXPECT_GT(loads[machine], loads[3] / 2) << names.front();
+  EXPECT_EQ(std::ranges::count(layout.topology, true, &NodeSpec::reserves_machine), 4);
 }
 
 TEST_F(WideStrategyTest, ReservesNoMachinesThatTheOthersNeedMore) {
