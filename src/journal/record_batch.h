@@ -44,6 +44,7 @@ class RecordBuffer {
   void reserve(std::size_t size) { records_.reserve(size); }
   RecordBatch get_batch() const;
   std::size_t get_size() const { return records_.size(); }
+  const std::uint8_t* get_end() const { return records_.data() + records_.size(); }
 
  private:
   RecordBatch bounds_;

@@ -122,6 +122,7 @@ void MailboxRelay::read_request(Client& client, Timestamp now) {
   ++event_count_;
   if (request == RelayRequest::kRecordEnd) {
     client.state = State::kWaitingForRound;
+    for (const std::size_t offset : {32, 96}) __builtin_prefetch(&client.mailbox.payload[offset]);
     client.group->policy->add_record(client, client.mailbox.progress, now);
     client.sets_pace = client.progress < environment_.get_ahead_progress();
     if (++period_request_count_ > 2 * clients_.size()) {

@@ -174,8 +174,17 @@ void Replica::handle_message(ConnectionId connection_id, const AdoptRequest& req
 
 void Replica::handle_message(ConnectionId connection_id, const RoundRequest& request) {
   const Client& client = clients_[connection_id];
-  for (const Append& append : request.appends) {
-    Stream* stream = find_written_stream(client, append.session_id);
+  // Each append touches other memory. Short loops overlap those cache misses.
+  round_streams_.clear();
+  for (const Append& append : request.appends) round_streams_.push_back(find_written_stream(client, append.session_id));
+  for (const Stream* stream : round_streams_) {
+    if (stream == nullptr) continue;
+    stream->stored.log.prefetch_tail();
+    for (std::size_t offset = 0; offset < sizeof(StoredStream); offset += 64)
+      __builtin_prefetch(reinterpret_cast<const char*>(&stream->stored) + offset, 1);
+  }
+  for (auto next_stream = round_streams_.begin(); const Append& append : request.appends) {
+    Stream* stream = *next_stream++;
     if (stream == nullptr) continue;
     append_batch(*stream, append);
     // It must not wait for the open round of another client.

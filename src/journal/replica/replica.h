@@ -213,6 +213,7 @@ class Replica {
   boost::unordered_flat_map<std::string, Stream*> streams_by_name_;
   const Stream* rebuild_marker_ = nullptr;
   std::map<ConnectionId, Client> clients_;
+  std::vector<Stream*> round_streams_;              // Parallel to the appends of the last RoundRequest.
   std::vector<ConnectionId> flushed_client_ids_;    // These have an unsent FlushReply.
   std::vector<ConnectionId> appending_client_ids_;  // These have appended_lengths.
   bool has_only_appends_ = true;                    // The next write to the log holds no other change.

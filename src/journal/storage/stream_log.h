@@ -26,6 +26,13 @@ class StreamLog {
   // Stops the process unless `state` is consistent with itself and with the records. Takes constant time.
   void check_invariants() const;
 
+  // Starts loading the memory that the next write_batch appends to.
+  void prefetch_tail() const {
+    __builtin_prefetch(tail_.get_end(), 1);
+    __builtin_prefetch(&boundaries_.front());
+    __builtin_prefetch(boundaries_.data() + boundaries_.size(), 1);
+  }
+
   std::uint64_t get_tail_index() const { return boundaries_.front().index; }
   std::size_t get_tail_size() const { return tail_.get_size(); }
   // The range must be within the tail. The result is valid until the log changes.
