@@ -13,6 +13,11 @@ constexpr double kCoreCountHysteresis = 0.2;
 constexpr double kMinCoreImbalance = 0.08;
 // Covers the kernel's own threads, and tasks that end between two measurements.
 constexpr double kMaxForeignShare = 0.15;
+// The cores of bulk work are saturated if they are idle for less than this share of an interval.
+constexpr double kMinBulkIdleShare = 0.04;
+constexpr double kSaturationSampleCount = 8;
+// What a step stage keeps of its spare cores while bulk work is saturated.
+constexpr double kMinSpareShare = 0.25;
 
 }  // namespace
 
@@ -28,6 +33,8 @@ void CorePolicy::update_loads(const MachineLoads& loads) {
   mean_excess_load_ = update_mean(mean_excess_load_, loads.foreign - loads.idle);
   // The kernel keeps foreign work off the reserved cores only while others are idle.
   const bool is_contended = mean_excess_load_ > kMaxForeignShare * static_cast<double>(core_count_);
+  const bool is_saturated = loads.idle < kMinBulkIdleShare * static_cast<double>(cores_[Stage::kBulk].size());
+  bulk_saturation_ += ((is_saturated ? 1 : 0) - bulk_saturation_) / kSaturationSampleCount;
   const StageArray<double> shares = compute_shares();
   for (const Stage stage : kStepStages) {
     const double share = is_contended ? 0 : std::min(shares[stage], static_cast<double>(loads.task_counts[stage]));
@@ -59,6 +66,10 @@ StageArray<double> CorePolicy::compute_shares() const {
   add_spare_cores({kSession}, 1.5);
   // At a total factor of 2, about 3% of a stage's work waits for a core, so further cores would only poll.
   add_spare_cores({kCommit, kVenue, kBulk}, 1);
+  // Saturation hides the demand of bulk work. If it outlasts a burst, that work limits the run, and polling only delays
+  // it.
+  const double spare_share = std::clamp(2 * (1 - bulk_saturation_), kMinSpareShare, 1.0);
+  for (const Stage stage : kStepStages) shares[stage] = std::lerp(mean_loads_[stage], shares[stage], spare_share);
   return shares;
 }
 
@@ -70,6 +81,10 @@ void CorePolicy::resize_stage(Stage stage, std::size_t core_count) {
   CoreList& bulk_cores = cores_[Stage::kBulk];
   while (cores_[stage].size() > core_count) move_core(cores_[stage], bulk_cores);
   while (cores_[stage].size() < core_count && bulk_cores.size() > 1) {
+    // A spare core that would saturate bulk work would only be returned again.
+    const bool is_spare = static_cast<double>(cores_[stage].size()) * (1 - kMinBulkIdleShare) > mean_loads_[stage];
+    if (is_spare && static_cast<double>(bulk_cores.size() - 1) * (1 - kMinBulkIdleShare) < mean_loads_[Stage::kBulk])
+      break;
     const auto disk_core = std::ranges::find(bulk_cores, disk_core_);
     if (disk_core != bulk_cores.end())
       std::iter_swap(disk_core, stage == Stage::kCommit ? bulk_cores.end() - 1 : bulk_cores.begin());

@@ -37,6 +37,7 @@ class CorePolicy {
   int disk_core_;
   StageArray<CoreList> cores_;
   StageArray<double> mean_loads_{};
+  double bulk_saturation_ = 0;   // The share of the recent intervals in which no core of Stage::kBulk was idle.
   double mean_excess_load_ = 0;  // The foreign load that the idle cores could not take.
 };
 

@@ -137,5 +137,19 @@ TEST(CorePolicyTest, KeepsTheFirstCoreForCommitsThatStartLast) {
   EXPECT_EQ(machine.policy.get_cores(Stage::kCommit).at(0), machine.cores.front());
 }
 
+TEST(CorePolicyTest, ReturnsSpareCoresWhileBulkWorkIsSaturated) {
+  SimulatedMachine machine(32);
+  machine.demands.fill(3);
+  machine.run_intervals(20);
+  const double session_core_count = machine.count_cores(Stage::kSession);
+  machine.demands[Stage::kBulk] = 100;
+  machine.run_intervals(30);
+  EXPECT_GE(machine.count_cores(Stage::kBulk), 22);
+  for (const Stage stage : kStepStages) EXPECT_GE(machine.count_cores(stage), 3);
+  machine.demands[Stage::kBulk] = 3;
+  machine.run_intervals(30);
+  EXPECT_GE(machine.count_cores(Stage::kSession), session_core_count - 1);
+}
+
 }  // namespace
 }  // namespace lomond
