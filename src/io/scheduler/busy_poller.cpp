@@ -23,9 +23,4 @@ void BusyPoller::finish_pass(std::uint64_t event_count, Timestamp now) {
   sched_yield();
 }
 
-void run_service_loop(EventLoop& loop) {
-  for (BusyPoller poller;; poller.finish_pass(loop.get_event_count(), loop.get_time()))
-    loop.run_once(poller.is_polling() ? 0 : kNever);
-}
-
 }  // namespace lomond

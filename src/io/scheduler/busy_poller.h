@@ -2,7 +2,6 @@
 // neither the thread nor its peer then pays for a wake-up. Without a reserved core, the thread always sleeps.
 #pragma once
 
-#include "io/event_loop.h"
 #include "io/scheduler/task_table.h"
 
 namespace lomond {
@@ -23,8 +22,5 @@ class BusyPoller {
   Timestamp end_time_ = 0;
   Duration idle_cpu_time_ = 0;  // The thread's, after the previous pass if that found no work.
 };
-
-// As EventLoop::run_forever, with a BusyPoller.
-[[noreturn]] void run_service_loop(EventLoop& loop);
 
 }  // namespace lomond

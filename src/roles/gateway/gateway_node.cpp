@@ -2,7 +2,6 @@
 #include <ranges>
 
 #include "base/parallel.h"
-#include "io/scheduler/busy_poller.h"
 #include "roles/gateway/serve/client_gateway.h"
 #include "roles/gateway/strategy_gateway.h"
 #include "roles/node/coordinator_client.h"
@@ -71,7 +70,7 @@ void run_gateway_node(NodeContext& context) {
   for (GatewayThread& thread : other_threads) {
     start_thread([&thread] {
       join_service_stage(Stage::kVenue);
-      run_service_loop(thread.loop);
+      thread.loop.run_forever();
     });
   }
   join_service_stage(Stage::kVenue);
@@ -85,7 +84,7 @@ void run_gateway_node(NodeContext& context) {
     const auto get_load = [](const GatewayThread& thread) { return thread.strategy_gateway.get_connection_count(); };
     std::ranges::min_element(threads, {}, get_load)->strategy_gateway.add_connection(std::move(socket));
   });
-  run_service_loop(loop);
+  loop.run_forever();
 }
 
 }  // namespace lomond

@@ -108,7 +108,8 @@ void run_journal_node(NodeContext& context) {
   mark_replica_recovered(directory);
   disk_wait.end_wait();
   context.set_ready();
-  run_service_loop(loop);
+  for (BusyPoller poller;; poller.finish_pass(loop.get_event_count(), loop.get_time()))
+    loop.run_once(poller.is_polling() ? 0 : kNever);
 }
 
 }  // namespace lomond
