@@ -44,6 +44,10 @@ void CorePolicy::update_loads(const MachineLoads& loads) {
   }
 }
 
+bool CorePolicy::has_spare_cores(Stage stage) const {
+  return static_cast<double>(cores_[stage].size()) > mean_loads_[stage] + std::sqrt(mean_loads_[stage]);
+}
+
 // Square-root staffing: with spare capacity in proportion to the root of its load, work is equally likely to wait in
 // each stage.
 StageArray<double> CorePolicy::compute_shares() const {

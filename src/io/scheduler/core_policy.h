@@ -27,6 +27,8 @@ class CorePolicy {
 
   // Every core belongs to one stage, and Stage::kBulk has at least one.
   const CoreList& get_cores(Stage stage) const { return cores_[stage]; }
+  // Whether the stage's cores exceed its load by that load's square root.
+  bool has_spare_cores(Stage stage) const;
   void update_loads(const MachineLoads& loads);
 
  private:

@@ -29,6 +29,7 @@ class MachineScheduler {
 
   void update_schedule() {
     policy_.update_loads(measure_loads());
+    table_.has_spare_session_cores = policy_.has_spare_cores(Stage::kSession);
     update_pollers();
     for (const Stage stage : kServiceStages) pin_services(stage);
     confine_bulk_tasks();

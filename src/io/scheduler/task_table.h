@@ -33,6 +33,7 @@ struct TaskTable {
   // The sessions that wait for a core, with the most urgent first. A killed node cannot leave a bitmap inconsistent.
   alignas(64) std::array<Bitmap, kPriorityCount> ready_sessions;
   alignas(64) std::atomic<TaskIndex> slot_count;  // Later slots have never been used.
+  std::atomic<bool> has_spare_session_cores;      // A session that polls for its commit then delays no other for long.
   std::array<TaskSlot, kMaxTaskCount> slots;
 };
 

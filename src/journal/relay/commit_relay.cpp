@@ -123,7 +123,9 @@ class CommitRelay::Implementation final : RelayEnvironment {
     writers_[index]->task->grant_turn(std::min(slack, 1.0), get_loop().get_time());
   }
 
-  bool is_dispatched(MailboxIndex index) const override { return writers_[index]->task->get_slot().is_dispatched; }
+  bool can_poll(MailboxIndex index) const override {
+    return tasks_.has_spare_session_cores && writers_[index]->task->get_slot().is_dispatched;
+  }
 
   double get_ahead_progress() const override { return config_.read_ahead_progress(); }
 

@@ -186,8 +186,7 @@ void MailboxRelay::grant_early_turns(Group& group) {
   group.acknowledgement_count.reset();
   for (RoundPolicy::Writer* writer : group.policy->get_urgent_writers()) {
     auto& client = static_cast<Client&>(*writer);
-    if (!client.is_critical || client.state != State::kCommitting || !environment_.is_dispatched(client.index))
-      continue;
+    if (!client.is_critical || client.state != State::kCommitting || !environment_.can_poll(client.index)) continue;
     client.has_early_turn = client.mailbox.has_early_turn = true;
     environment_.wake_writer(client.index, -client.urgency);
   }

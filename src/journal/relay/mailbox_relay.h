@@ -19,8 +19,8 @@ class RelayEnvironment {
   // The mailbox has its reply, or has_early_turn. `slack` is minus its writer's urgency, or else how far that is ahead
   // of the slowest one, in units of progress.
   virtual void wake_writer(MailboxIndex index, double slack) = 0;
-  // Whether the writer's turns wait for a reserved core, where polling for a reply displaces no other work for long.
-  virtual bool is_dispatched(MailboxIndex index) const = 0;
+  // Whether the writer's turns run on reserved cores that have time to spare for polling.
+  virtual bool can_poll(MailboxIndex index) const = 0;
   // The run does not wait for a writer with at least this progress. Returns 0 if it is unknown.
   virtual double get_ahead_progress() const = 0;
 };

@@ -112,7 +112,7 @@ class CheckedRelay final : RelayEnvironment {
                            });
   }
 
-  bool is_dispatched(MailboxIndex /*index*/) const override { return true; }
+  bool can_poll(MailboxIndex /*index*/) const override { return true; }
 
   double get_ahead_progress() const override { return ahead_progress; }
 

@@ -151,5 +151,15 @@ TEST(CorePolicyTest, ReturnsSpareCoresWhileBulkWorkIsSaturated) {
   EXPECT_GE(machine.count_cores(Stage::kSession), session_core_count - 1);
 }
 
+TEST(CorePolicyTest, SessionsHaveNoSpareCoresOnALoadedMachine) {
+  SimulatedMachine machine(8);
+  machine.demands.fill(0.8);
+  machine.run_intervals(20);
+  EXPECT_TRUE(machine.policy.has_spare_cores(Stage::kSession));
+  machine.demands[Stage::kSession] = machine.demands[Stage::kBulk] = 3;
+  machine.run_intervals(20);
+  EXPECT_FALSE(machine.policy.has_spare_cores(Stage::kSession));
+}
+
 }  // namespace
 }  // namespace lomond

@@ -68,6 +68,16 @@ TEST_F(LocalRoundPolicyTest, NextRoundWaitsForTheOneInFlightAndForItsCriticalWri
   EXPECT_EQ(send_last_part(), 2);
 }
 
+TEST_F(LocalRoundPolicyTest, FlightEndsWithTheCommitsOfItsUrgentWriters) {
+  EXPECT_TRUE(std::ranges::equal(policy.get_urgent_writers(), std::array{&busy}));
+  commit_records({&busy});
+  policy.add_record(busy, 0.01, now);
+  EXPECT_EQ(send_last_part(), 1);
+  policy.add_record(other, 0, now);
+  policy.handle_commit(light, now, 0);
+  EXPECT_GT(policy.get_send_time(), now + kFlightDuration);
+}
+
 TEST_F(LocalRoundPolicyTest, WriterThatHoldsTheWindowBecomesCritical) {
   for (int count = 0; count < 2; ++count) {
     commit_records({&busy, &light});
