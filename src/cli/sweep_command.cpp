@@ -47,6 +47,7 @@ FileDescriptor claim_sweep_directory(const Path& directory, const RunSpec& spec)
 
 void divide_cluster(const Path& cluster_file, const RunSpec& spec, std::span<const PlannedRun> runs,
                     SweepOptions& options) {
+  options.cluster_file = cluster_file;
   const std::size_t run_count = std::ranges::count(runs, false, &PlannedRun::is_finished);
   // A finished sweep needs no machines.
   if (run_count == 0) return;
@@ -73,10 +74,8 @@ ExitStatus run_sweep_command(const Arguments& arguments) {
                        !arguments.has_option("--jobs")};
   for (PlannedRun& run : runs) run.is_finished = is_run_finished(options.directory / run.get_directory());
   if (arguments.has_option("--cluster")) divide_cluster(arguments.get_text("--cluster"), spec, runs, options);
-  for (const char* name : {"--strategy", "--cluster"}) {
-    for (const std::string& value : arguments.values.at(name))
-      options.run_arguments.insert(options.run_arguments.end(), {name, value});
-  }
+  for (const std::string& name : arguments.values.at("--strategy"))
+    options.run_arguments.insert(options.run_arguments.end(), {"--strategy", name});
   const FileDescriptor lock = claim_sweep_directory(options.directory, spec);
   const std::vector<RunReport> reports = run_sweep(runs, options);
   if (reports.front().end == RunEnd::kRefused && std::ranges::count(reports, RunEnd::kEnded, &RunReport::end) == 0)

@@ -82,6 +82,11 @@ std::vector<std::string> MachinePool::take_machines(std::size_t waiting_count,
   return names;
 }
 
+std::vector<std::string> MachinePool::list_machines() const {
+  const auto names = std::views::keys(free_counts_);
+  return {names.begin(), names.end()};
+}
+
 void MachinePool::release_machines(std::span<const std::string> names) {
   for (const std::string& name : names) ++free_counts_.at(name);
   --taken_part_count_;

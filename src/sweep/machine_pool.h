@@ -21,6 +21,8 @@ class MachinePool {
   // Returns the names of an equal share of the unused machines, for one of waiting_count runs. Requires that fewer than
   // get_part_count() runs hold machines. A resumed run gets replica_machines, which have its journal.
   std::vector<std::string> take_machines(std::size_t waiting_count, std::span<const std::string> replica_machines);
+  // Those that can run strategies and have answered.
+  std::vector<std::string> list_machines() const;
   void release_machines(std::span<const std::string> names);
 
  private:

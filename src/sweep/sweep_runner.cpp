@@ -9,6 +9,7 @@
 #include "cluster/placement/placement.h"
 #include "io/process.h"
 #include "spec/run_archive.h"
+#include "sweep/part_file.h"
 #include "telemetry/run_profile.h"
 #include "telemetry/run_status.h"
 
@@ -108,6 +109,16 @@ class SweepRunner {
     return std::ranges::count_if(waiting_runs_, [this](std::size_t index) { return !runs_[index].is_finished; });
   }
 
+  Path prepare_cluster_file(std::size_t index) const {
+    const std::vector<std::string>& machines = children_.at(index).machines;
+    if (machines.empty()) return options_.cluster_file;
+    std::set<std::string> names(machines.begin(), machines.end());
+    for (const std::string& name : read_replica_machine_names(get_directory(index))) names.insert(name);
+    Path part_file = get_directory(index).concat(".cluster.toml");
+    write_part_file(part_file, options_.cluster_file, std::move(names), options_.pool->list_machines());
+    return part_file;
+  }
+
   void start_run(std::size_t index) {
     const PlannedRun& run = runs_[index];
     std::vector<std::string> arguments = options_.run_arguments;
@@ -120,8 +131,9 @@ class SweepRunner {
       child.machines = options_.pool->take_machines(1 + count_unfinished_waiting_runs(),
                                                     read_replica_machine_names(get_directory(index)));
     }
-    for (const std::string& name : child.machines) arguments.insert(arguments.end(), {"--start-on", name});
     std::filesystem::create_directories(get_directory(index).parent_path());
+    if (!options_.cluster_file.empty()) arguments.insert(arguments.end(), {"--cluster", prepare_cluster_file(index)});
+    for (const std::string& name : child.machines) arguments.insert(arguments.end(), {"--start-on", name});
     const FileDescriptor log = open_file(get_log_path(index), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
     child.process.emplace(
         loop_, ChildOptions{.arguments = std::move(arguments), .log_descriptor = log.get(), .is_group_leader = true},

@@ -19,9 +19,10 @@ struct RunReport {
 
 struct SweepOptions {
   Path directory;
-  std::vector<std::string> run_arguments;  // Of `lomond run`, without the tape, the seed and the output directory.
+  std::vector<std::string> run_arguments;  // Of `lomond run`, without the tape, seed, cluster and output directory.
   std::size_t job_count = 1;
   bool needs_idle_cores = true;     // Whether a further run waits for them.
+  Path cluster_file;                // Empty for local runs.
   std::optional<MachinePool> pool;  // Without one, each run uses all machines.
 };
 

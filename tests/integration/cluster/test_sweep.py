@@ -200,6 +200,26 @@ def test_runs_divide_a_cluster_and_equal_local_runs(tmp_path, network, tapes):
     assert len({(run / "tape-profile.bin").read_bytes() for run in runs}) == 1
 
 
+def test_interrupted_sweep_resumes_on_the_machines_of_its_runs(tmp_path, network, tapes):
+    network.start_machines(9, MACHINES)
+    text = QUOTERS + write_strategies(tmp_path, {"held": HELD_AT_START.format(str(tmp_path / "hold"))})
+    command = [*write_sweep_spec(tmp_path, text), "--tapes", *tapes, "--seeds", 2, "--cluster", network.cluster_file]
+    (tmp_path / "hold").touch()
+    runs = [tmp_path / "sweep/runs" / name / "seed-0" for name in ("monday.itch", "_b_tuesday.itch")]
+    with start_program(*command, "--jobs", 2) as sweep:
+        try:
+            wait_until(lambda: all((run / "status.bin").exists() and "startup_ms" in read_status(run)["counters"]
+                                   for run in runs))
+            sweep.send_signal(signal.SIGINT)
+            finish_program(sweep, 3)
+        finally:
+            (tmp_path / "hold").unlink()
+    run_program(*command)
+    assert {row["run_count"] for row in read_sweep(tmp_path)[1].values()} == {4}
+    run_program(*command)
+    run_program("verify", runs[0])
+
+
 def test_two_commands_with_a_machine_count_choose_other_machines(tmp_path, network, tapes):
     network.start_machines(9, MACHINES)
     text = NOISY_ENVIRONMENT + QUOTERS.replace('["20us", "5ms"]', json.dumps([f"{delay}us" for delay in range(1, 9)]))
