@@ -49,6 +49,19 @@ in three or four passes, in ns per message. The variants of a row ran side by si
 
 Nine in ten messages concern an order that is less than a second old, while 99% of a busy book rests. Every add missed the cache in a table sized for the resting orders, and every message paid for three stages of prefetching.
 
+That first version made small books slower, which this workload did not show: `book_building` took 48 ns instead of 34 for the events of 50 books with 200 orders. Their recent table was always nearly full, and most orders were moved.
+A book of up to about 380 orders now keeps them all there, and one with fewer orders than messages skips the loads ahead. Side by side, for events and with the index:
+
+| Workload | e8846b8c | Final |
+|---|---|---|
+| `book_building`: 50 books of 200 orders | 47; 75 | 46; 77 |
+| 2,000 of 200 | 69; 121 | 71; 123 |
+| 2,000 of 1,000 | 107; 169 | 93; 173 |
+| The night's 160 instruments | 67; 125 | 62; 120 |
+| Its 8 | 72; 126 | 57; 120 |
+
+Limits of 770 and 3,000 orders were within the noise of that.
+
 **Wrong guess:** that the index is slow because four passes visit every resting order. The rejected design had only a `memcpy` for them, and numbered each order's changes as they happened. Those passes had also loaded the links, and its
 scattered stores to cold memory cost more. Non-temporal stores, loading the links first and huge pages each recovered at most a tenth.
 

@@ -259,11 +259,14 @@ template <typename History>
 template <bool kWritesEvents, typename History>
 void OrderBook::apply_batch(MessageBatch messages, MarketEvent* __restrict events, History& history) {
   preload_arrays(messages.size());
+  // A book with fewer orders than messages is soon in the cache anyway.
+  const bool is_small = orders_.size() <= messages.size();
+  if (is_small) preload_memory(std::as_bytes(std::span(orders_)), messages.size());
   const std::uint64_t max_cold_reference = references_.get_max_reference();
   for (std::size_t first = 0; first < messages.size(); first += kBlockSize) {
     const MessageBatch block{messages.chunk,
                              messages.frame_offsets.subspan(first, std::min(kBlockSize, messages.size() - first))};
-    preload_orders(block, max_cold_reference, history);
+    if (!is_small) preload_orders(block, max_cold_reference, history);
     for (std::size_t index = 0; index < block.size(); ++index) {
       if constexpr (kWritesEvents) {
         __builtin_prefetch(events + kEventPrefetchDistance, 1);

@@ -55,12 +55,14 @@ class OrderDirectory {
   static constexpr std::size_t kOld = 0;
   static constexpr std::size_t kRecent = 1;
   static constexpr std::size_t kSizeRatio = 16;
-  static constexpr std::size_t kMinRecentBucketCount = 16;
+  // A book that fits in this many buckets keeps all its orders among the recent ones.
+  static constexpr std::size_t kSmallBucketCount = 128;
 
   std::size_t is_recent(std::uint64_t reference) const { return reference > max_old_reference_ ? 1 : 0; }
 
   [[gnu::noinline]] void move_recent_orders(const BookOrder* orders) {
-    const std::size_t bucket_count = std::max(tables_[kOld].get_bucket_count() / kSizeRatio, kMinRecentBucketCount);
+    const std::size_t old_count = tables_[kOld].get_bucket_count();
+    const std::size_t bucket_count = std::max(old_count / kSizeRatio, std::min(2 * old_count, kSmallBucketCount));
     tables_[kOld].insert_orders(tables_[kRecent], orders);
     tables_[kRecent].reset_buckets(bucket_count);
     recent_vacancy_count_ = tables_[kRecent].get_capacity();
