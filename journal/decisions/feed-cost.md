@@ -28,6 +28,9 @@ The least for this placement is thus 180 to 200 GB. Only the placement can halve
 
 Book building would fall in the same ratio, and their rounds would be shared. But a first run does not know which strategies those are, and two busy sessions on one machine cost the night more than any bytes.
 
+Of that night's 4,688 slices that a parent did not supply, 4,571 came in the first 130 s, in which half of all bytes were forwarded. So they were probably timeouts of saturated leaders. A member now asks the next group's leader before the journal,
+which also spares the feed's replicas a tenth of all requests when a tenth of the machines are lost. That has a test, and no measurement.
+
 ## Where the CPU time goes
 
 Each path receives 13 G messages. The counters of that night give about half of the hosts' time to books, at 190 ns per message. Most of the rest is the relay, at about 130 us for each of 61 M rounds.
