@@ -181,6 +181,7 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
 }
 
 // The disk flushes the two logs one after the other. During the second flush, the critical writers get their cores.
+// See journal/decisions/early-turns.md.
 void MailboxRelay::grant_early_turns(Group& group) {
   if (!group.acknowledgement_count || group.acknowledgement_count == group.client.acknowledgement_count) return;
   group.acknowledgement_count.reset();
