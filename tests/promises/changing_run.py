@@ -15,7 +15,7 @@ from typing import Any
 from machine_network import LINK_FAULTS, MachineNetwork
 
 from promises.checker import Checker
-from promises.cluster import list_process_names, list_process_tree, pause_processes, send_signal
+from promises.cluster import TIMEOUT_SECONDS, list_process_names, list_process_tree, pause_processes, send_signal
 from promises.delayed_writes import delay_writes
 from promises.itch_tape import Tape
 from promises.recorded_run import RecordedRun
@@ -26,6 +26,9 @@ PACE_SECONDS = 5  # The time in which the gate crosses one step's share of the t
 HEALTH_TIMEOUT_SECONDS = 25
 STOPPED_STATUS = 3
 MEMORY_LIMIT = 256 << 20  # A host that has little of it would not move.
+LOW_MEMORY_TEXT = "is low on memory"
+COUNTED_ANNOTATIONS = {"low_memory_moves": LOW_MEMORY_TEXT, "starts_from_copies": "from the copy",
+                       "rebuilds": "may have lost commits"}
 SLOW_DISK_SECONDS = 45  # Balancing needs several measurements of 5 s.
 
 
@@ -92,6 +95,7 @@ class ChangingRun(RecordedRun):
             self.restore_machines()
             status = self.wait_for_exit()
         self.copy_disks()
+        self.totals.update({name: self._count_annotations(text) for name, text in COUNTED_ANNOTATIONS.items()})
         return status
 
     def check_disks(self) -> None:
@@ -141,20 +145,15 @@ class ChangingRun(RecordedRun):
 
     def exhaust_memory(self) -> None:
         """The machine sheds its hosts, and can fail meanwhile."""
-        def count_moves() -> int:
-            return (self.output_directory / "annotations.txt").read_text().count("is low on memory")
-
         for number in self._draw_machines(self._list_nodes("host"), 1):
-            (self.output_directory / "annotations.txt").touch()
-            first_count = count_moves()
+            first_count = self._count_annotations(LOW_MEMORY_TEXT)
             self._memory_usage_files[number].write_text(str(MEMORY_LIMIT))
-            self._poll_state(lambda: count_moves() > first_count, 10)
+            self._poll_state(lambda: self._count_annotations(LOW_MEMORY_TEXT) > first_count, 10)
             self.check_disks()
             if self.generator.random() < 0.4:
                 self._lose_machine(number)
             self._poll_state(lambda: all(host["number"] != number for host in self._list_nodes("host")), 10)
             self._memory_usage_files[number].write_text("0")
-            self.totals["low_memory_moves"] += count_moves() - first_count
 
     def replace_machine(self) -> None:
         """A machine with a host leaves, and another joins. One that takes part can fail meanwhile."""
@@ -192,9 +191,34 @@ class ChangingRun(RecordedRun):
         self._wait_for_recovery()
 
     def lose_group(self) -> None:
+        self._lose_group_machines(self._list_nodes("journal"))
+        self._wait_for_recovery()
+
+    def lose_group_unseen(self) -> None:
+        """The group is rebuilt while no launcher runs. The next one may meet its former disks."""
+        replicas = self._list_nodes("journal")
+        self.kill_cluster()
+        self._lose_group_machines(replicas)
+        time.sleep(self.generator.uniform(2, 8))
+        if self.generator.random() < 0.5:
+            self.lose_power()
+
+    def resume_from_copies(self) -> None:
+        """After an orderly stop, up to three machines hand over their replicas. The run resumes without them."""
+        numbers = self._draw_machines(self._list_nodes("journal"), self.generator.randint(1, 3))
+        self._launcher.send_signal(signal.SIGINT)
+        self.wait_for_exit()
+        for number in numbers:
+            self.network.agents[number].send_signal(signal.SIGTERM)
+            self.network.agents[number].wait(TIMEOUT_SECONDS)
+            self.network.power_off_machine(number)
+        self.start_cluster()
+        time.sleep(self.generator.uniform(5, 9))
+
+    def _lose_group_machines(self, replicas: list[Any]) -> None:
         """The third machine is cut off first, so that it lacks the last commits. It usually returns."""
         groups = defaultdict(list)
-        for node in self._list_nodes("journal"):
+        for node in replicas:
             groups[int(node["name"].split("-")[1]) // 3].append(node)
         if groups:
             survivor, *others = self._draw_machines(self.generator.choice(list(groups.values())), 3)
@@ -205,7 +229,6 @@ class ChangingRun(RecordedRun):
             self.network.connect_machine(survivor)
             if self.generator.random() < 0.25:
                 self._lose_machine(survivor)
-        self._wait_for_recovery()
 
     def pause_replicas(self) -> None:
         """Streams then move to other groups. Their writers can die meanwhile."""
@@ -261,6 +284,10 @@ class ChangingRun(RecordedRun):
 
     def _write_cluster_file(self) -> None:
         self._launcher_file.write_text(f'secret_file = "secret"\n{self._format_cluster(self._members)}')
+
+    def _count_annotations(self, text: str) -> int:
+        path = self.output_directory / "annotations.txt"
+        return path.read_text().count(text) if path.exists() else 0
 
     def _log_fault(self, description: str) -> None:
         with self.log_path.open("a") as log:
@@ -355,4 +382,4 @@ STEPS = {step.__name__: step for step in (
     ChangingRun.replace_machine, ChangingRun.lose_host, ChangingRun.lose_controller, ChangingRun.lose_group,
     ChangingRun.pause_replicas, ChangingRun.kill_processes, ChangingRun.slow_down_host, ChangingRun.break_link,
     ChangingRun.lose_power, ChangingRun.repeat_disk_checks, ChangingRun.hold_writes, ChangingRun.slow_down_disks,
-    ChangingRun.exhaust_memory)}
+    ChangingRun.exhaust_memory, ChangingRun.lose_group_unseen, ChangingRun.resume_from_copies)}
