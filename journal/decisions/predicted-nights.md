@@ -47,6 +47,15 @@ A worker's wait for its predictor had counted as computation. On 13 namespace ma
 
 A host used to keep building the books of departed sessions. The remaining ones now continue in a trailing window, which needed no new mechanism.
 
+On 178 other machines, the next two nights took 246 and 242 s. The policy's own gain was not measured: the busiest nondeterministic session's commit fell from 3.5 to 2.5 ms, and its verdict came at 208 s, but the feed had also become cheaper.
+
+**Wrong guesses**, which the first of these showed and 1f56435a corrected:
+
+- **That idle time shows a good target.** With a sequencer that ends after 93 s, every machine that has sessions is saturated. The idle ones were the indices' gateway machines, which report no position. Reserved machines now take no moves, and a target may
+  be saturated if it is ahead. A first remedy, a planned load for those nodes (929614ad), reached only failovers, and was replaced.
+- **That every machine behind the median needs help.** 356 replays and checks restarted, mostly from machines that would have ended long before the last. A saturated machine must now need 60% of the longest remaining time.
+- **That the balancer leaves wide sessions alone.** They wait for their gateways, so they looked critical, and each follower rebuilt the strategy's books twice on one core.
+
 ## One machine
 
 A quarter of a night with its kills took 85 s on 32 cores of a Zen 3 VM at eb2b0b03, with 12% steal time. Its 1,485 CPU seconds are a limit of 186 s for a night. The killed host cost about 6 s.
@@ -95,5 +104,6 @@ in flight. The summary and the four exports of each path equal those of a defaul
 
 - A verdict starts after its strategy's last seal, and scans an index's three streams on one core.
 - The profile counts a worker's wait for its predictor as one for the feed, even while the predictor computes.
-- An offloaded machine keeps its engine and its replicas.
+- An offloaded machine keeps its engine and its replicas, and the peers of its journal group keep their sessions.
+- No machine is offloaded in the second half of its day, which is when a late starter falls behind.
 - A session still waits for two commits, and on `live` for two exchanges, in each slice.

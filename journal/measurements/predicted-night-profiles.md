@@ -18,3 +18,30 @@ The build was 2a93c9ce. The hashes of all 32 exports of strategies equal those o
 | The longest stall of a `live` or `sim` session | 3.9 s |
 | CPU seconds | 14,100: hosts 4,990, workers with predictors 2,640, gateways and engines 2,030, publishers 1,490, replicas 1,400, replays and audits 1,350. Tunnels and the rest took 7,300 |
 | Network | 281 GB in 22 M packets |
+
+## 178 small machines
+
+Both runs used the same machines, other than those above, and shared the network with other runs. They also have that day's cheaper events, books and sequencer. The second has the fix of 1f56435a.
+All 32 exports of strategies of the second run have the hashes of a default run, and so have the ten that were hashed of the first.
+
+| | 576ab1b7 | With the fix |
+|---|---|---|
+| Command to last verdict | **246 s** | **242 s** |
+| Limit: 20,400 CPU seconds with the tunnels; the sequencer | 110 s; 93 s | 110 s; 160 s, because a third of its machine's time was stolen |
+| Start-up | 3.6 s | 3.4 s |
+| `sim`: half, 90% and the last machine | 101, 134, 201 s | 161, 170, 222 s |
+| `live` | 108, 140, 236 s | 160, 168, 237 s |
+| Replays | 130, 158, 237 s | 164, 194, 237 s |
+| Verdicts | 136, 155, 245 s | 171, 198, 239 s |
+| Cores until 90%: computing, sending, disk, waiting, stolen | 61, 1.6, 0.3, 28, 9% | 56, 1.5, 0.4, 33, 9% |
+| Commits: count; p50, p99 and mean | 2.2 M; 2.7, 30 and 4.9 ms | 2.2 M; 2.8, 28 and 4.5 ms |
+| Why the last was last | An index waited 162 s for its gateway, whose machine had been given three further hosts | A nondeterministic late starter, which cannot move, had commits of 6.1 ms on a machine with 36% stolen |
+| The busiest nondeterministic session, with 73,000 commits | 2.7 ms each; its verdict came at 208 s | 2.5 ms; 208 s |
+| The indices' waits for their gateways | 162 and 93 s | 83 and 90 s |
+| Sessions handed over; replays and others restarted; machines excluded | 119; 356; 4, of which three for a real outage of one | 40; 21; 1 |
+| The longest stall of a `live` or `sim` session | 7.7 s | 4.0 s |
+| CPU seconds without the tunnels; network | 13,900; 276 GB | 13,900; 263 GB |
+| The launcher's peak memory | 2.9 GB | 5.2 GB |
+
+**What stands in the way** is the nondeterministic sessions. Alone on a machine that is half idle, one still waits 2.3 to 2.7 ms per commit, because its two peers are saturated for most of the run, although their books are paced.
+Without them, the first run would have been at 90% after 155 s. An index's verdict then takes 8 s after its last replay.
