@@ -16,6 +16,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [predicted-orders](decisions/predicted-orders.md) | Can a session avoid a commit per step? | Yes, with predicted orders | Before: 40 minutes for 5 M steps |
 | [predicted-nights](decisions/predicted-nights.md) | What limits a full night with predictors? | The widest strategies, which now reserve machines, and the nondeterministic ones, whose neighbours leave | Before: 45 s for 5% |
 | [step-cost](decisions/step-cost.md) | Can steps be fewer? | Longer forecasts | 3.9% fewer |
+| [shared-commits](decisions/shared-commits.md) | Which commits does a session not need? | Those for reports that are not due, or that happened before its order | 9% fewer for quoters |
 | [private-overlays](decisions/private-overlays.md) | How do sessions share a book? | An immutable book with overlays | 430-440 ns per exchange |
 | [multi-version-book](decisions/multi-version-book.md) | How is a past book read? | An indexed image per slice | 91-124 ns against 888-934 |
 | [venue-scaling](decisions/venue-scaling.md) | What grows faster than the work? | Deep queues and many orders did | Take at depth 10,000: 274 to 4 us |
@@ -78,6 +79,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [controller](decisions/controller.md) | Where is the configuration kept? | Paxos in memory | Exclusion after 1.9 s |
 | [control-relays](decisions/control-relays.md) | How do the controller and the launcher reach 1,000 machines? | Through one relay for each 32 | 68 connections and 325 packets/s, against 1,000 and 5,005 |
 | [control-plane-simulation](decisions/control-plane-simulation.md) | How are the launcher and the agents simulated? | Their own code, behind one `Platform` | 40 ms per schedule |
+| [step-profile](measurements/step-profile.md) | What does a step's CPU time consist of? | Events, TCP and cold memory; no part is large | 777 s for a tenth of a night |
 | [thousand-machines](measurements/thousand-machines.md) | What is serial at 1,000 machines? | 0.3 s at the start; the stop was cubic | Ready after 6 s on loaded cores |
 | [assignment-epochs](decisions/assignment-epochs.md) | How is an old writer fenced? | The epoch includes the assignment | |
 | [session-placement](decisions/session-placement.md) | Where do sessions and replicas start? | Each session by itself, beside a replica | |

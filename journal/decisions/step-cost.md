@@ -17,7 +17,7 @@ Commits of `sim` in 0.5% of a night, at b683cac:
 | A one-shot timer | 7% | 0 |
 | A venue checkpoint; the first step | 1% | Under 1% |
 
-The first row is a floor. The barrier is already the exact delivery time of the first unsaved report, and that report depends on an order whose time and price only
+The first row seemed a floor; [shared-commits.md](shared-commits.md) later removed a tenth of it. The barrier is already the exact delivery time of the first unsaved report, and that report depends on an order whose time and price only
 the strategy knows. Saving it earlier means running the strategy ahead, which is a [predictor](predicted-orders.md).
 
 | Idea | Decision |
@@ -97,7 +97,7 @@ So a step is within about twice its limit, and no kind of work in it is large. 5
 
 **The other shapes** took, at 704fc3c and under `perf`: `news` 25.7 s with 27,202 steps of its busiest session, `baskets` 9.3 s, and `all_instruments` 18.6 s. `fast_timers` took 9.3 s at a third of that size.
 In each, a commit or its steps set the pace, as in the reference night. `news` is longer because it has half as many steps again; its turn costs 6 to 13% more. A periodic timer's event costs about 40 ns.
-In `baskets`, the busiest session waits 157 us for its gateway instead of 37, behind the bursts of others. That is not fixed.
+In `baskets`, the busiest session waits 157 us for its gateway instead of 37, behind the bursts of others. [step-profile.md](../measurements/step-profile.md#bursts-at-the-gateway) has a partial fix.
 
 **Not built.** A `live` step could omit its gateway's wake-up, 3% of the night, only if a gateway thread were never idle. Engines still index books that gateways copy, which is 2%.
 

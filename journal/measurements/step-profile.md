@@ -1,55 +1,47 @@
-# What a step costs, and what does not make it cheaper
+# What a step's CPU time consists of
 
-## Where the time goes
+This continues [step-cost.md](../decisions/step-cost.md). The target is 5,000 CPU seconds for a night. **It is missed**, and this page lists what was tried.
 
-`bench/night.py --scale 0.04 --seed 7411 --no-kills` at 973d7f1, in the quietest of three runs on 32 cores. `live` has 1.47 M exchanges. The figures include the feed's events and the start of 1,800 workers.
+## A tenth of a night
 
-| Process | CPU s | us per exchange | Largest parts |
-|---|---|---|---|
-| `live` worker | 97 | 66 | About two fifths in the kernel: TCP, and waking the relay and the gateway. Delivery takes about 9 us |
-| `sim` worker | 60 | 41 | About a quarter in the kernel. Delivery takes about 9 us |
-| Gateway, with its copy | 44 | 30 | Context switches, TCP and the searches of `BookHistory` |
-| Engines | 14 | 10 | Books and publishing, but almost no matching |
+`bench/night.py --scale 0.1 --seed 11 --no-kills` at cbf6d441, under `perf record -a`, on a quiet VM with 8 AMD EPYC cores and no hardware counters. It took 777 CPU seconds, for 7.4 M commits, 3.4 M exchanges and 5 G delivered events.
 
-Outside delivery and the kernel, no function has 3% of a worker's samples.
+| CPU seconds | `sim` | `live` | Gateway | Replays | Audits | Sum |
+|---|---|---|---|---|---|---|
+| Events: merge, loop, digest and `on_book_update` | 33 | 32 | | 57 | | 122 |
+| Reads of the book index | 14 | 14 | 14 | | 15 | 57 |
+| The first instructions after a wake-up | 15 | 15 | | | | 30 |
+| Kernel | 31 | 79 | 41 | 8 | 5 | 164 |
+| The rest, in hundreds of functions | 45 | 63 | 28 | 21 | 14 | 171 |
+| **All** | **138** | **203** | **83** | **86** | **34** | **544** |
 
-## The limit
+Replicas, relays, hosts, engines and the sequencer took the other 233 s. Reaching 500 s would need more than half of every row.
 
-A variant of `adapters_steps` counted the cycles of 60 `sim` quoters between two commits, on 8 cores of a loaded machine at 2.6 GHz. A step has 60 events.
+A `live` step makes one `send`, one `recv` and one futex wait in the worker, and at most one `epoll_pwait2`, `recv` and `send` in the gateway. The profile shows almost no separate ACKs. The 89 s by which the kernel time of `live` and the
+gateway exceeds that of `sim` are thus mostly one TCP round trip on cold sockets, which invariant 2 requires. Waking the gateway is about 11 s of it.
 
-| A worker | Thousands of cycles | With its small allocations in one arena | Also prefetching its stack | Also the arena |
-|---|---|---|---|---|
-| Never yields its core | 16.5, 16.2, 16.0 | | | |
-| Yields, and stays on its core | 21.4, 21.2, 19.9 | 20.8, 20.7, 20.6 | 18.7, 18.6, 17.7 | 23.7, 20.1, 21.2 |
-| Moves to a random core at each commit | 56.5, 53.1, 51.5 | 55.7, 54.5, 54.1 | 51.9, 49.5, 50.0 | 48.5, 51.4, 53.1 |
+A function that only touches one more page takes about 0.25 us per step, as long as 1,300 warm instructions. A single-stepped `live` worker touched about 35 pages of its heap, 7 of its stack, 12 of constants and 25 others, besides the ring, within a few steps.
 
-The code thus needs 6 us, and the night's `sim` step has about 25 us of user time. Moving between cores explains most of the difference, and prefetching the worker's own memory does not undo it.
-What is lost must be elsewhere, probably in address translations and branch history; the machine has no hardware counters to confirm that. **The next gain is in the scheduler: a session should stay on its core.**
+## Attempts
 
-## Changes
+*Pair* means two builds of `adapters_steps` or `adapters_delivery` at the same time on one loaded core, which resolves about 3%.
 
-Three alternating runs of `--scale 0.025 --seed 7413 --no-kills` with slices of 524,288 messages, on a quiet machine with 32 cores. The cells are CPU seconds. The last three rows each add one change to the second.
+| Attempt | Result | Kept |
+|---|---|---|
+| Forecasts cut in the venue; numbers and hexadecimal text converted by words | Pair: 0 to 3%, without the text, on which a busy `live` worker had spent 4,500 instructions per step | Yes |
+| Constants in a huge page; no wall-clock checks in the event loop; a forecast continues from the fill that it found | With the row above, on 32 cores: workers 160 and 164 CPU s against 179 and 163. Within the noise | Yes |
+| The front of a side indexed by block | Pair: `get_order` had 751 samples instead of 1,090, which is 0.4% of a night | Yes |
+| Loss draws with AVX2 | 7 instructions per event. The scalar draws had taken 2.6 s in the `live` workers of a twentieth, on a machine without AVX-512 | Yes |
+| An index from time to version | Pair: `find_version` had 971 samples instead of 580. Most targets are near, and the index is one more miss | No |
+| Small blocks in a compact arena | Pair: 11 to 20%. In three alternating nights, `sim` workers took 0.96, 0.96 and 1.00 times the replays' CPU time, against 0.96, 0.97 and 0.99. Only the benchmark's heap is fragmented | No |
+| After a wake-up, load all 600 lines of that arena and the stack; prefetch them; load one line of each page | The variant was drawn for each turn of one night. A `sim` turn took 23.8; 22.8; 23.6 us against 23.8. The loads take 3.5 us and save as much | No |
+| A gateway thread sleeps until 60 to 200 us after its last pass, so that a request wakes nobody | On 32 cores, with 4 or 6 threads, the gateway took 47 to 49 CPU s against 44 to 46, and `live` workers no less | No |
+| The same with 3 threads and 100 us | 41 s, in one run | No |
+| Link-time optimization; with a profile of the benchmark | Pair: 10, -1 and 5%; 10, 2 and 7%. Each change of a source would cost a serial link of the whole program, and top-level assembly needs a single partition | No |
 
-| Change | `live` workers | `sim` workers | Gateway | Decision |
-|---|---|---|---|---|
-| ebc1487 | 64.8, 60.0, 59.5 | 43.7, 39.7, 37.3 | 28.3, 24.6, 23.6 | |
-| Tokens converted eight digits at a time, one store for the quote, and no allocation per timer tick | 60.2, 58.1, 57.0 | 39.8, 36.6, 36.5 | 25.3, 25.5, 22.9 | Kept, for about 3%, which is near the noise. The quote alone gained about 1 of 25 ns per event in `adapters_delivery` |
-| An arena for a worker's allocations below 1 KiB | 58.6, 59.0, 57.0 | 38.0, 38.6, 36.5 | 25.7, 27.0, 24.1 | No gain |
-| The gateway sleeps until 120 us after each poll, so that senders wake nobody | 59.2, 52.9, 56.6 | 39.8, 35.8, 37.7 | 30.2, 29.0, 28.9 | The gateway loses what the workers gain |
-| Three gateway threads instead of six | 59.4, 59.8, 54.9 | 39.1, 39.8, 35.6 | 22.8, 24.2, 22.8 | About 2 s less, but the busiest session waited 28 to 48 us per exchange instead of 12 to 31 |
+**Wrong guesses.** That the earlier prefetching failed because the processor drops prefetches: real loads gain no more, since these machines deliver a line every 6 to 15 ns even in parallel. That a benchmark with one core and a yielding commit predicts a night: it did not for the arena.
 
-The commit "Try an arena for workers, and fewer wake-ups in gateways" has those three.
+## Bursts at the gateway
 
-These ran as simultaneous pairs on the same cores of a loaded machine:
-
-| Change | Result |
-|---|---|
-| `-flto` | Gateway and workers took 18.1, 19.6 and 17.8 CPU seconds, against 18.0, 19.6 and 18.3, in 0.5% of a night with 100 strategies. The build takes 12 CPU minutes, and the symbols of two `asm` blocks must be global. Not adopted |
-| Prefetching the `Session` and `VenueClient` objects after a commit | No difference in four pairs, unlike the whole stack above. Not kept |
-
-The arena first appeared to gain 15%, with 300 workers on one core of a machine with a load of 470. That did not repeat anywhere else.
-
-## What stands in the way
-
-The changes to the step remove about a ninth of the night's CPU time, almost all by [matching in the gateway](../decisions/gateway-copies.md). The remaining cost is the moves between cores, two TCP transfers and their wake-ups
-per `live` step, which the design requires, and 28 ns per event on four paths. Profile-guided optimization and `-O3` were not tried.
+Each burst had its own timer, and two turns of 64 requests and commands between polls. All bursts of a thread now share one queue, with turns of 24 (00a17be2). With `--shape baskets --scale 0.03` on 32 cores, the busiest session
+waited 64 and 109 us per exchange, against 116 and 151 in alternating runs. Parsing a burst, merging its reports and its digests still run in longer pieces. A thread for wide strategies alone would remove that, and is not built.
