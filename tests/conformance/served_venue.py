@@ -104,6 +104,10 @@ class ServedVenue:
     def read_counter(self, name):
         return read_status(self.output_directory)["counters"].get(name, 0)
 
+    def wait_for_journalled_tape(self):
+        """The feed can then reach its end while the replicas are paused."""
+        wait_until(lambda: self.read_counter("tapes_journalled"))
+
     def find_pids(self, role=None):
         nodes = read_status(self.output_directory)["nodes"]
         assert all(node["pid"] > 0 for node in nodes), nodes

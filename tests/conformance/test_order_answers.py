@@ -85,6 +85,7 @@ def test_unread_backlog_at_the_end_of_the_day_is_answered(tmp_path):
     orders = [encode_enter(str(index), PASSIVE_PRICE) for index in range(70_000)]
     with ServedVenue(tmp_path, 'failure_timeout = "60s"\n', duration_seconds=4) as venue:
         client = venue.start_session()
+        venue.wait_for_journalled_tape()
         with ThreadPoolExecutor() as pool, venue.pause_nodes("journal"):
             receiver = MoldClient(venue.endpoints["symbols"]["BUSY"])
             while receiver.read_packet()[1] != END_OF_SESSION_COUNT:
@@ -98,6 +99,7 @@ def test_unread_backlog_at_the_end_of_the_day_is_answered(tmp_path):
 def test_order_after_the_tape_and_before_the_end_of_day_event_is_rejected(tmp_path):
     with ServedVenue(tmp_path, 'failure_timeout = "60s"\n', duration_seconds=4) as venue:
         client = venue.start_session()
+        venue.wait_for_journalled_tape()
         with venue.pause_nodes("journal"):
             receiver = MoldClient(venue.endpoints["symbols"]["BUSY"])
             while receiver.read_packet()[1] != END_OF_SESSION_COUNT:
