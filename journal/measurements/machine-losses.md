@@ -42,6 +42,22 @@ The cost is small because half of the machines finish at 60% of the time anyway.
 
 The lost replicas went to the machine with the least planned load, so three machines each copied two groups at once. A copying replica now counts as a machine's mean load, and a finished host as none. That has no measurement of its own.
 
+## A third
+
+44 random machines went at 45 to 48% of the tape. Among them were all three of one feed group. The first attempt [ended with an error](../bugs/cluster/reader-of-a-lost-feed-group-ended-the-run.md), which no short run had shown.
+The second, at 2340dc85 and on another cluster, lost the same machine numbers:
+
+| | |
+|---|---|
+| Command to last verdict | **1,235 s**, with correct verdicts |
+| Groups rebuilt; three copies after | 16, of which four had feed and one no survivor; 51.9 s |
+| Strategies recomputed | 79 |
+| The cluster's stall | About 100 s: 20 s until a group without a survivor is given up, and then the sequencer's second pass over the tape |
+| Half, 90% and the last verdict | 695, 969 and 1,234 s |
+| Why the last was last | The busiest `live` session had an extent in the group without a survivor, and repeated its morning: 733,578 commits instead of 494,000 |
+
+Each extent exposes a session to one more group, and the busiest sessions move most. Keeping sessions out of the feed's groups, or copying a sealed extent onward, would lower that risk. Neither is built.
+
 ## One machine
 
 The launcher's `longest_stall_ms` has no time, and the fault-free night's already had a median of 1.1 s and a maximum of 7.2 s. So a temporary patch made each `lomond node` log every gap in the progress of its `live` and `sim` sessions, which it
@@ -72,6 +88,19 @@ What a fault adds are gaps of 1.3 to 1.8 s on the machines that copy a feed grou
 | Another is cut off | 1, likewise | 1.25 |
 | A third is paused | 0 | |
 | Another worker is cut off | 0 | |
+
+In namespaces, `bench/machine_loss.py --workers 9 --scale 0.01 --strategies 18 --engines 4 --lose-node NODE --fault KIND` gives the launcher's figure, as the longest stall of any session that kept running. All hashes were equal.
+Other jobs shared the cores, so the runs are in order of their time, which shows that load. Those of the controller had twice the tape.
+
+| Fault | Run, s | Longest stall, s |
+|---|---|---|
+| The machine of `publisher-5` is cut off; paused | 9.5; 10.3 | 0.57; 0.90 |
+| That of `journal-0` is paused | 12.4 | 0.55 |
+| None | 28.1 | 1.3 |
+| That of `journal-0` is cut off; killed | 28.1; 30.2 | 2.0; 1.3 |
+| With twice the tape: none; the controller's is cut off; killed | | 1.3; 1.9; 2.0 |
+
+**So the bound of 1 s is not shown.** It held where the cores had room. On busy ones, gaps of 1 to 3 s occur with and without a fault, and a fault adds up to about 0.7 s to the longest.
 
 ## Replacing every worker
 
