@@ -28,13 +28,19 @@ def test_one_machine_commits_nothing_after_a_disk_is_abandoned(network, run):
     network.power_off_machine(1)
     run.start_launcher(*command, "--abandon-disk", "machine1")
     run.wait_for_hold()
-    replicas = run.wait_for_nodes("journal").values()
-    machines = [replica["machine"] for replica in replicas]
-    separate_replica = min(replicas, key=lambda replica: machines.count(replica["machine"]))
-    pause_processes([separate_replica["pid"]])
+    replicas = list(run.wait_for_nodes("journal").values())
+    # Each group now has two replicas on one machine, and a separate one.
+    separate_pids = []
+    for first_index in range(0, len(replicas), 3):
+        group = replicas[first_index:first_index + 3]
+        machines = [replica["machine"] for replica in group]
+        [separate_pid] = [replica["pid"] for replica in group if machines.count(replica["machine"]) == 1]
+        separate_pids.append(separate_pid)
+    pause_processes(separate_pids)
     run.release_strategies()
     assert not is_met_within(5, lambda: run.has_marker("stopped")), "live received fills that one machine had saved"
-    os.kill(separate_replica["pid"], signal.SIGCONT)
+    for pid in separate_pids:
+        os.kill(pid, signal.SIGCONT)
     finish_program(run.launcher)
 
 
