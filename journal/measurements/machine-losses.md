@@ -49,7 +49,7 @@ The second, at 2340dc85 and on another cluster, lost the same machine numbers:
 
 | | |
 |---|---|
-| Command to last verdict | **1,235 s**, with correct verdicts |
+| Command to last verdict | **1,235 s**, with correct verdicts and the hashes of one machine |
 | Groups rebuilt; three copies after | 16, of which four had feed and one no survivor; 51.9 s |
 | Strategies recomputed | 79 |
 | The cluster's stall | About 100 s: 20 s until a group without a survivor is given up, and then the sequencer's second pass over the tape |
