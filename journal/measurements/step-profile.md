@@ -45,3 +45,6 @@ A function that only touches one more page takes about 0.25 us per step, as long
 
 Each burst had its own timer, and two turns of 64 requests and commands between polls. All bursts of a thread now share one queue, with turns of 24 (00a17be2). With `--shape baskets --scale 0.03` on 32 cores, the busiest session
 waited 64 and 109 us per exchange, against 116 and 151 in alternating runs. Parsing a burst, merging its reports and its digests still run in longer pieces. A thread for wide strategies alone would remove that, and is not built.
+
+A reply also left only after all requests of the loop's pass were matched. It now leaves at once, with the same system calls. **That was not timed.** A trace of the reference night had shown 5% of the critical `live` turns waiting for the gateway,
+for a median of 380 us. Serving the busiest sessions first is not built.

@@ -113,6 +113,8 @@ void StrategyGateway::send_reply_part(OrderSession& session) {
   append_reply_end(output, *session.reply, session.digest);
   session.is_exchanging = false;
   session.request.clear_request();
+  // The loop would send it only after all other requests of its pass.
+  session.connection->flush_output();
 }
 
 }  // namespace lomond
