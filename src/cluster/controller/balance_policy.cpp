@@ -26,9 +26,11 @@ PlacementModel BalancePolicy::model_placement(const ConfigurationDraft& draft,
     // The runs of a sweep start on separate machines.
     const bool has_other_run =
         health.session_loads.empty() && health.other_load > 0 && health.load.idle_share < kMinIdleShareBesideOtherRun;
-    machines.push_back({static_cast<double>(spec.core_count), latencies.at(machine),
-                        static_cast<double>(health.load.probe_time), health.other_load,
-                        !spec.is_spare && !has_other_run, std::move(peer_machines[machine])});
+    machines.push_back(
+        {static_cast<double>(spec.core_count), latencies.at(machine), static_cast<double>(health.load.probe_time),
+         health.other_load,
+         !spec.is_spare && !has_other_run && health.load.idle_share >= draft.setup.settings.min_target_idle_share,
+         std::move(peer_machines[machine])});
   }
   std::map<SessionAssignment, MachineIndex> targets;
   for (const SessionMove& move : draft.moves) {

@@ -17,6 +17,8 @@
 namespace lomond {
 namespace {
 
+constexpr double kMinTargetIdleShareOfPart = 0.5;
+
 void set_local_topology(ClusterLayout& layout, const RunSpec& spec, RunKind kind) {
   layout.topology = build_topology(layout.batch ? select_batch(spec, *layout.batch) : spec, kind);
   layout.placement.assign(layout.topology.size(), 0);
@@ -84,10 +86,15 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
   }
   auto [topology, placement] =
       plan_layout(spec, kind, confine_cluster(cluster, choice.start_names, stored.machines), profile, stored.machines);
-  if (!choice.start_names.empty()) randomize_ties(cluster.machines);
+  ControlSettings settings;
+  if (!choice.start_names.empty()) {
+    randomize_ties(cluster.machines);
+    settings.min_target_idle_share = kMinTargetIdleShareOfPart;
+  }
   return {.cluster = std::move(cluster),
           .topology = std::move(topology),
           .placement = std::move(placement),
+          .settings = settings,
           .tape_profile = std::move(profile)};
 }
 

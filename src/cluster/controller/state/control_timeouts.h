@@ -73,6 +73,9 @@ struct ControlSettings {
   double eviction_margin = 0.12;
   // Of the source's time. A slower follower would need longer than the day so far to catch up.
   double max_follower_share = 0.55;
+  // A busier machine gets no session from the balancer. Runs that share a saturated cluster raise it, because there a
+  // move's follower and books cost more than it gains; see journal/decisions/sweeps.md.
+  double min_target_idle_share = 0;
   // One move can balance the load at a time, and one more for this many machines.
   std::size_t machines_per_move = 4;
   // A session stays this long after the start of a move, so that its load is measured on its new machine.

@@ -93,6 +93,14 @@ TEST_F(BalancePolicyTest, AvoidsAMachineThatOnlyAnotherRunKeepsBusy) {
   EXPECT_EQ(find_target(), 5);
 }
 
+TEST_F(BalancePolicyTest, RunOnAPartOfTheClusterMovesSessionsOnlyToIdleMachines) {
+  setup.settings.min_target_idle_share = 0.5;
+  for (MachineView& machine : view.machines) machine.health.load.idle_share = 0.4;
+  EXPECT_EQ(find_target(), kNoMachine);
+  view.machines[5].health.load.idle_share = 0.6;
+  EXPECT_EQ(find_target(), 5);
+}
+
 TEST_F(BalancePolicyTest, TakesNoWaitForOtherSessionsForComputation) {
   set_load(0, 1000, 6e-3);
   view.machines[0].health.quorum_latency = 2e-3;
