@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "cluster/agent/remote_task.h"
 #include "io/scheduling.h"
+#include "parity/compare/divergence_context.h"
 
 namespace lomond {
 namespace {
@@ -32,9 +33,12 @@ struct VerdictRequest {
 StrategyResult RemoteEvaluator::evaluate_on_machine(const std::string& machine_name, std::size_t strategy_index,
                                                     const RunReader& run) {
   std::future<bool> is_intact = std::async(std::launch::async, [&] { return is_feed_intact(run); });
-  StrategyResult result = run_task(machine_name, strategy_index, run.get_contents(), true);
+  // Up to hundreds of tasks run at once, and each holds several copies of its request.
+  RunContents contents = run.get_contents();
+  contents.annotations = filter_selectable_annotations(contents.annotations);
+  StrategyResult result = run_task(machine_name, strategy_index, contents, true);
   // Damage affects only the strategies that read it.
-  if (!is_intact.get()) result = run_task(machine_name, strategy_index, run.get_contents(), false);
+  if (!is_intact.get()) result = run_task(machine_name, strategy_index, contents, false);
   return result;
 }
 

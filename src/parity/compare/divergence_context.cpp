@@ -73,6 +73,15 @@ void add_trading_context(const SessionPair& sessions, Comparison& comparison) {
 
 }  // namespace
 
+std::vector<Annotation> filter_selectable_annotations(std::span<const Annotation> annotations) {
+  std::vector<Annotation> selectable;
+  for (std::size_t index = 0; index < annotations.size(); ++index) {
+    if (index < kMaxAnnotationCount || annotations[index - kMaxAnnotationCount].time != annotations[index].time)
+      selectable.push_back(annotations[index]);
+  }
+  return selectable;
+}
+
 std::optional<BookSnapshot> read_book_at(const RunReader& run, const Difference& position) {
   return read_book(run, select_symbol(position), position.time);
 }
