@@ -275,7 +275,7 @@ void Session::add_entry(const SessionEntry& entry) {
   }
   if (!std::holds_alternative<ReportInput>(entry) && !std::holds_alternative<SavedForecast>(entry)) {
     has_unsaved_inputs_ = setup_.wait_for_commits;
-  } else if (setup_.wait_for_commits) {
+  } else if (setup_.wait_for_commits && !is_bug_planted("deliver_unsaved_report")) {
     const std::uint64_t report_count = queue_->get_report_count() + queue_->get_pending_reports().size();
     saved_report_count_ = std::min(saved_report_count_, report_count);
   }

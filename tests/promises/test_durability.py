@@ -64,7 +64,7 @@ def test_delivered_inputs_are_on_two_disks_at_every_moment(tmp_path, tape, plant
     assert bool(violations) == bool(planted_bug), violations
 
 
-@pytest.mark.parametrize("planted_bug", ["", "acknowledge_before_blocking_write"])
+@pytest.mark.parametrize("planted_bug", ["", "acknowledge_before_blocking_write", "deliver_unsaved_report"])
 def test_no_input_is_delivered_before_its_writes_have_returned(tmp_path, tape, planted_bug):
     """A pause rarely falls between an early acknowledgement and its write. This stops each replica exactly there."""
     violations = []
