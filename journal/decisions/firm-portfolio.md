@@ -54,6 +54,10 @@ A heap profile at scale 0.05, on 22 machines with 22 groups, peaked at 482 MB wi
 The third row is inferred for the full night, not measured there. Commit 7579f9fa reads 32 KiB at a time and closes the groups without a reader. The counter `peak_memory_kib.launcher` shows the result:
 417 and 447 MiB at scale 0.05 on 6 and 12 machines, with the verdicts. **Failed:** reproducing it with 100 machines as processes on 12 loaded cores, which lost each other's heartbeats.
 
+A full night on 250 workers then peaked at 1,551 MiB. Two with predictors on 178 machines peaked at **2,917 and 5,206 MiB**, so the follower was not the only cause. There about 250 verdict tasks run at once,
+and each holds several copies of its request, which had all annotations: one line for each host and slice with a gap. Commit fdbe89d1 sends only the 8 of each time that a report can show, which is at most 616 of 1,861 lines
+in a run on 7 machines. **This cause is inferred from the code, and the effect on a full night is not measured.** The annotations still grow with the number of slices; a task could fetch only those near its divergence.
+
 ## Not built
 
 - Tape orders at a cross's price are not deducted from its shares, and on-open and on-close orders are not checked for self-crosses.

@@ -16,6 +16,21 @@ of 30 to 370, so **the times are upper bounds and no comparison**. No quiet mach
 Five more runs at 1,000 machines, on builds between those, were ready after 5.2, 7.5, 9.1, 23.5 and 23.8 s. In the last two the load average passed 250. When cores are starved, replies are late,
 and connections fall back to direct ones, so the peaks above exceed the 68 of the simulation.
 
+## With 300 strategies
+
+The same script at 75d61f0a on 32 quiet cores, with the night's full mix and seed 8411. Each row is one run, and every verdict was correct. The rows with 1,000 machines need `failure_timeout = "60s"`:
+**with the default, that run collapsed**, because 31 machines share each core and miss their heartbeats.
+
+| Machines | Scale | Last node ready, s | Last verdict, s | Median agent: connections; packets/s | Busiest agent | Launcher: connections; MB/s | Node connections of a machine: median; most |
+|---|---|---|---|---|---|---|---|
+| 100 | 0.002 | 2.2 | 22.0 | 8; 21 | 105; 478 | 257; 2.5 | 160; 335 |
+| 300 | 0.002 | 9.2 | 38.3 | 6; 12 | 203; 346 | 761; 6.3 | 132; 382 |
+| 1,000 | 0.002 | 8.1 | 40.1 | 8; 9 | 916; 314 | 2,030; 17 | 114; 341 |
+| 1,000 | 0.005 | 9.2 | 49.3 | | | | |
+
+The median machine's connections and traffic do not grow, although the longer timeout may contribute to the last row's rates. **Those of the launcher and the busiest agent's connections do.** The launcher sent the strategies with each request for a file server,
+and opened two sets of them. Commit 669325de removes both, which cut its traffic from 1,945 to 687 kB/s at 24 machines; 1,000 were not measured again. Start-up within 5 s is shown only in the simulation below.
+
 ## What is serial
 
 CPU time in the [simulation](../decisions/control-plane-simulation.md) with 1,000 machines, 300 strategies and 3,172 nodes. It omits system calls.
