@@ -89,7 +89,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [session-moves](decisions/session-moves.md) | How does a session move without stopping? | A follower, and a verified pause | |
 | [lone-survivor](decisions/lone-survivor.md) | Is the last disk of a group complete? | If the stream's living writer confirms it | |
 | [unseen-rebuilds](decisions/unseen-rebuilds.md) | How does a reader or a launcher learn of a rebuild that it missed? | From most voters, which flush it first | |
-| [machine-losses](measurements/machine-losses.md) | What do lost and replaced machines cost a full night? | A tenth costs 2% | 884.8 s against 867.2 s |
+| [machine-losses](measurements/machine-losses.md) | What do lost and replaced machines cost a full night? | A tenth costs 2% | 867 s; 885, 933 and 1,235 s with a tenth, a zone and a third lost |
 | [changing-machines](decisions/changing-machines.md) | How do machines join and leave? | By new configurations; voters by joint consensus | |
 | [batches](decisions/batches.md) | How do 10,000 strategies fit one machine? | In successive launches | |
 | [sweeps](decisions/sweeps.md) | How do many days and seeds run? | As child runs, while cores are idle | |

@@ -42,10 +42,23 @@ The cost is small because half of the machines finish at 60% of the time anyway.
 
 The lost replicas went to the machine with the least planned load, so three machines each copied two groups at once. A copying replica now counts as a machine's mean load, and a finished host as none. That has no measurement of its own.
 
+## A zone
+
+33 machines went at 46% of the tape, at 0e7c3a34 and on a second cluster, which ran no night without a fault. An export of the previous night, and then of this one's feed, ran beside it for a few minutes.
+
+| | |
+|---|---|
+| Command to last verdict | **933 s**, with correct verdicts and the hashes of one machine |
+| Groups rebuilt; three copies after | None; 80.1 s |
+| Sessions that restarted | 106, which stalled for 26 s (`live`) and 17 s (`sim`) in the median, and 61 s at most |
+| Other sessions | 1.3 s in the median, and 13 s at most |
+
+Why the copies took so long was not profiled. Most feed groups were copying while a quarter of the sessions restored their books from them.
+
 ## A third
 
 44 random machines went at 45 to 48% of the tape. Among them were all three of one feed group. The first attempt [ended with an error](../bugs/cluster/reader-of-a-lost-feed-group-ended-the-run.md), which no short run had shown.
-The second, at 2340dc85 and on another cluster, lost the same machine numbers:
+The second, at 2340dc85 and on the second cluster, lost the same machine numbers:
 
 | | |
 |---|---|
