@@ -5,6 +5,7 @@ import argparse
 import json
 import re
 import subprocess
+import sys
 import time
 from collections import Counter
 from pathlib import Path
@@ -18,14 +19,15 @@ def read_status(program: Path, run_directory: Path) -> Any:
     return json.loads(result.stdout) if result.returncode == 0 else None
 
 
-def wait_for_progress(program: Path, night_directory: Path, share: float) -> Path:
+def wait_for_progress(program: Path, night: "subprocess.Popen[bytes]", night_directory: Path, share: float) -> Path:
     """Returns the latest run in night.py's --directory, once its `live` path has passed this share of the tape."""
-    while True:
+    while night.poll() is None:
         time.sleep(0.1)
         runs = sorted(night_directory.glob("run-*/run.bin"), key=lambda path: path.stat().st_mtime)
         status = read_status(program, runs[-1].parent) if runs else None
         if status and status["state"] == "running" and status["progress"] >= share:
             return runs[-1].parent
+    sys.exit(f"night.py ended with status {night.returncode} before a fault at {share:.0%} of the tape")
 
 
 def format_quantiles(values: list[int]) -> str:

@@ -141,8 +141,9 @@ def run_with_fault(arguments: argparse.Namespace, night_options: list[str], stac
          "--program", arguments.program, "--directory", directory / "night", *night_options]))
     stack.callback(night.terminate)
     if arguments.lose_node == "controller":
-        move_controller_to_worker(cluster, wait_for_progress(arguments.program, directory / "night", arguments.at / 4))
-    run_directory = wait_for_progress(arguments.program, directory / "night", arguments.at)
+        move_controller_to_worker(cluster,
+                                  wait_for_progress(arguments.program, night, directory / "night", arguments.at / 4))
+    run_directory = wait_for_progress(arguments.program, night, directory / "night", arguments.at)
     FAULTS[arguments.fault](cluster, choose_victims(arguments, workers, run_directory))
     if arguments.replace:
         replace_workers(cluster, run_directory, night)
