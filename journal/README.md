@@ -14,7 +14,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [order-loop](decisions/order-loop.md) | Who saves the venue's state? | Only the worker | Two serial commits are 35% slower |
 | [overlapped-commit](decisions/overlapped-commit.md) | Must a commit follow the exchange? | No, a saved forecast overlaps them. **Partly superseded** by [compact-records](decisions/compact-records.md) | Before: 325 + 877 us |
 | [predicted-orders](decisions/predicted-orders.md) | Can a session avoid a commit per step? | Yes, with predicted orders | Before: 40 minutes for 5 M steps |
-| [predicted-nights](decisions/predicted-nights.md) | What limits a full night with predictors? | The widest strategies, which now reserve machines, and the nondeterministic ones, whose neighbours leave | Before: 45 s for 5% |
+| [predicted-nights](decisions/predicted-nights.md) | What limits a full night with predictors? | The widest strategies, which now reserve machines, and the nondeterministic ones, whose neighbours leave | 242 s on 178 small machines; 255 s on 32 cores |
 | [step-cost](decisions/step-cost.md) | Can steps be fewer? | Longer forecasts | 3.9% fewer |
 | [shared-commits](decisions/shared-commits.md) | Which commits does a session not need? | Those for reports that are not due, or that happened before its order | 9% fewer for quoters |
 | [private-overlays](decisions/private-overlays.md) | How do sessions share a book? | An immutable book with overlays | 430-440 ns per exchange |

@@ -58,7 +58,7 @@ On 178 other machines, the next two nights took 246 and 242 s. The policy's own 
 
 ## One machine
 
-A quarter of a night with its kills took 85 s on 32 cores of a Zen 3 VM at eb2b0b03, with 12% steal time. Its 1,485 CPU seconds are a limit of 186 s for a night. The killed host cost about 6 s.
+The full night takes 255 s on 32 cores, which misses the target of 200 s. A quarter of a night with its kills took 85 s on 32 cores of a Zen 3 VM at eb2b0b03, with 12% steal time. Its 1,485 CPU seconds are a limit of 186 s for a night. The killed host cost about 6 s.
 
 | Share of the cores | |
 |---|---|
@@ -92,6 +92,16 @@ Single runs of `--scale 0.1 --seed 11 --no-kills` in this order, on one quiet 32
 | Those windows with the third row; the fourth; the third at niceness 15; the second | 24.3; 23.6; 24.1; 25.0 | 519; 546; 544; 509 | 15 to 27% | 3.0; 2.2; 2.5; 2.9 |
 | As it is | 22.4 | 488 | 9% | 1.5 |
 
+A second series alternated on another VM at 705cb8f4. Neither series' switches are in the history.
+
+| Variant | Last verdict, s | Idle | That step, ms |
+|---|---|---|---|
+| As it is | 23.8, 23.2, 22.2 | 9 to 10% | 1.8, 1.5, 1.6 |
+| Predictors, replays and checks at niceness 12, so that the books go first | 23.0, 22.2 | 9 to 10% | 1.4, 1.2 |
+| Also the shorter turns, and spare cores of only 0.4 times the root of each stage's load | 30.8, 30.5 | 45% | 3.6, 4.0 |
+
+No variant gained more than the drift between runs, so the scheduler was not changed.
+
 **Wrong guess:** that the pollers' cores are simply lost. Without them, the nondeterministic sessions' 7,000 steps take the whole run, and a quarter of the machine idles instead.
 
 ## A halt inside a prediction
@@ -106,4 +116,5 @@ in flight. The summary and the four exports of each path equal those of a defaul
 - The profile counts a worker's wait for its predictor as one for the feed, even while the predictor computes.
 - An offloaded machine keeps its engine and its replicas, and the peers of its journal group keep their sessions.
 - No machine is offloaded in the second half of its day, which is when a late starter falls behind.
+- Predicted sessions share the gateway's threads and the rounds with the sessions that set the pace. With their own, far fewer cores would have to be reserved.
 - A session still waits for two commits, and on `live` for two exchanges, in each slice.

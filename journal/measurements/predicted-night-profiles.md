@@ -45,3 +45,22 @@ All 32 exports of strategies of the second run have the hashes of a default run,
 
 **What stands in the way** is the nondeterministic sessions. Alone on a machine that is half idle, one still waits 2.3 to 2.7 ms per commit, because its two peers are saturated for most of the run, although their books are paced.
 Without them, the first run would have been at 90% after 155 s. An index's verdict then takes 8 s after its last replay.
+
+## 32 cores
+
+The build was 705cb8f4, on a Zen 3 VM with the tape in memory. The hashes of all exports, the feed's included, equal those of a default run.
+
+| | |
+|---|---|
+| Command to last verdict; limit | **255 s**, which misses the target of 200; 169 s for 5,420 CPU seconds |
+| Start-up; tape | 1.6 s; 246 s, because the window paces it |
+| Half, 90% and the last session | `sim` 245 s for all. `live` 247 s for all. Replays 248, 249 and 249 s. Verdicts 252, 253 and 255 s |
+| Cores until 90% | Computing 86%, sending 3.3%, disk 0.2%, waiting 10%, stolen 1.2%. A fifth of the machine, 1,620 s, was not the run's processes' work, and is mostly pollers |
+| Commits: count; p50, p99 and mean | 2.2 M; 2.1, 32 and 4.3 ms |
+| Why the last were last | The window keeps all sessions together. Even the indices and the nondeterministic sessions waited for the feed for a third of the run or more |
+| The killed host | Its sessions stalled for 5.7 s at most |
+| CPU seconds | `sim` workers with predictors 1,170, `live` ones 890, replays and audits 1,230, hosts 660, replicas 540, engines 380, gateways 340, the sequencer 190. Workers that were killed may be undercounted |
+| Disk | 10.5 GB per copy |
+
+**What stands in the way.** 200 s would need 85% of the cores for work, and the run gets 66%. The spare cores of the reserved stages keep a nondeterministic `live` step at 1.9 ms. [Every variant with fewer](../decisions/predicted-nights.md#reserved-cores)
+lengthened that step, and then idled as much. The rest must come from CPU time, in a flat profile.
