@@ -143,27 +143,29 @@ The ratio is under the target of 1.3, because the balancer finds machines that a
 4f52decc ran on 249 workers, with seed 8301, a compressed tape and the three kills. Its verdicts were correct, and **all 33 export hashes equalled those of one machine**. The virtual network had 443 to 479 machines, of which the others
 ran other loads, and at that size it can delay the first packet to a peer. This cluster's median commit was 28% faster than that of the 500 machines above, so the two times do not show the balancer's gain.
 
-| | Seed 8301 |
-|---|---|
-| Command to last verdict | **705 s** |
-| Probe: best tenth, median and worst tenth of the writers, ms | 1.12, 1.28, 1.93 |
-| Limit: the busiest session's commits at the probe's median | 636 s for 499,002, so 1.11 times |
-| Start-up: half, 90%, last; tape, s | 1.7, 2.7, 3.5; 83 |
-| `sim`: half, 90% and the last machine, s | 407, 590, 700 |
-| `live` | 337, 590, 693 |
-| Verdicts | 403, 599, 704 |
-| Cores until 90%: computing, sending, disk, waiting, stolen | 43, 1.8, 3.0, 48, 4.6% |
-| The last session's round, p50 and p99 in us | 9, 982 |
-| Its quorum | 1,108, 7,122 |
-| Its wake-up | 12, 566 |
-| Its compute, commit, gateway, feed and fault, s | 59, 637, 0, 2.5, 0.1 |
-| Why the last were last | The last had 451,418 commits, on a machine that also received 5.6 GB and computed for 72% of the time. The next two had the most commits |
-| Machines excluded; sessions restarted; handed over | 2; 4; 585 |
-| CPU seconds: replicas; hosts; workers; gateways and engines; publishers | 11,500; 12,700; 6,900; 4,600; 2,500. Tunnels and the rest took 35,700 |
-| Network | 311 GB in 161 M packets |
-| The launcher's peak memory | 1.5 GiB |
+01e6069b ran on the same machines 37 minutes later, with seed 8302 and a cluster file whose only role is the sequencer's. Its verdicts were correct too. Each probe ran just before its night, while the agents started.
 
-**What stands in the way.** The busiest session's step takes 1.39 ms, of which its commit is 1.34, so all else is 4% of the night. Its commit is within 5% of the idle probe's median, but 19% above the best tenth's. A machine's
+| | Seed 8301 | Seed 8302 |
+|---|---|---|
+| Command to last verdict | **705 s** | **719 s** |
+| Probe: best tenth, median and worst tenth of the writers, ms | 1.12, 1.28, 1.93 | 1.28, 1.68, 2.77 |
+| Limit: the busiest session's commits at the probe's median | 636 s for 499,002, so 1.11 times | 825 s for 491,864, so 0.87 times. At the best tenth's, it is 629 s |
+| Start-up: half, 90%, last; tape, s | 1.7, 2.7, 3.5; 83 | 2.0, 3.0, 3.9; 81 |
+| `sim`: half, 90% and the last machine, s | 407, 590, 700 | 417, 625, 715 |
+| `live` | 337, 590, 693 | 341, 620, 708 |
+| Verdicts | 403, 599, 704 | 380, 628, 718 |
+| Cores until 90%: computing, sending, disk, waiting, stolen | 43, 1.8, 3.0, 48, 4.6% | 39, 1.7, 2.9, 51, 5.6% |
+| The last session's round, p50 and p99 in us | 9, 982 | 27, 1,304 |
+| Its quorum | 1,108, 7,122 | 1,448, 5,950 |
+| Its wake-up | 12, 566 | 45, 616 |
+| Its compute, commit, gateway, feed and fault, s | 59, 637, 0, 2.5, 0.1 | 47, 665, 0, 0.8, 0.6 |
+| Why the last were last | The last had 451,418 commits, on a machine that also received 5.6 GB and computed for 72% of the time. The next two had the most commits | The last three had 324,000 to 371,000 commits on ordinary machines. The busiest, with 1.32 ms per commit, ended before them |
+| Machines excluded; sessions restarted; handed over | 2; 4; 585 | 7; 3; 658 |
+| CPU seconds: replicas; hosts; workers; gateways and engines; publishers | 11,500; 12,700; 6,900; 4,600; 2,500. Tunnels and the rest took 35,700 | 11,000; 12,200; 7,000; 4,400; 2,100. Tunnels and the rest took 33,600 |
+| Network | 311 GB in 161 M packets | 292 GB in 142 M packets |
+| The launcher's peak memory | 1.5 GiB | 1.2 GiB |
+
+**What stands in the way.** With seed 8301, the busiest session's step takes 1.39 ms, of which its commit is 1.34, so all else is 4% of the night. Its commit is within 5% of the idle probe's median, but 19% above the best tenth's. A machine's
 quorum drifts: its correlation after 60 s is 0.47. Only fewer commits, which predictors give, or a commit without a round trip would gain more than that.
 A [secondary instance](../decisions/secondary-instance.md#again-with-quiet-peers) gained 2.5%.
 
