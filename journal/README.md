@@ -80,7 +80,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [control-relays](decisions/control-relays.md) | How do the controller and the launcher reach 1,000 machines? | Through one relay for each 32 | 68 connections and 325 packets/s, against 1,000 and 5,005 |
 | [control-plane-simulation](decisions/control-plane-simulation.md) | How are the launcher and the agents simulated? | Their own code, behind one `Platform` | 40 ms per schedule |
 | [step-profile](measurements/step-profile.md) | What does a step's CPU time consist of? | Events, TCP and cold memory; no part is large | 777 s for a tenth of a night |
-| [thousand-machines](measurements/thousand-machines.md) | What is serial at 1,000 machines? | 0.3 s at the start; the stop was cubic | Ready after 6 s on loaded cores |
+| [thousand-machines](measurements/thousand-machines.md) | What is serial at 1,000 machines? | 0.3 s at the start; the stop was cubic | With 300 strategies, ready after 8 to 9 s on 32 cores |
 | [assignment-epochs](decisions/assignment-epochs.md) | How is an old writer fenced? | The epoch includes the assignment | |
 | [session-placement](decisions/session-placement.md) | Where do sessions and replicas start? | Each session by itself, beside a replica | |
 | [pacing](decisions/pacing.md) | Where does the tail of the commits come from on small machines? | A CPU quota; work that is ahead leaves the core idle | |
@@ -92,7 +92,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [machine-losses](measurements/machine-losses.md) | What do lost and replaced machines cost a full night? | A tenth costs 2% | 867 s; 885, 933 and 1,235 s with a tenth, a zone and a third lost |
 | [changing-machines](decisions/changing-machines.md) | How do machines join and leave? | By new configurations; voters by joint consensus | |
 | [batches](decisions/batches.md) | How do 10,000 strategies fit one machine? | In successive launches | |
-| [sweeps](decisions/sweeps.md) | How do many days and seeds run? | As child runs, while cores are idle | |
+| [sweeps](decisions/sweeps.md) | How do many days and seeds run? | As child runs; on a cluster all at once, each on a part | 0.47 of the time in turn; the target is a third |
 | [redirected-paths](decisions/redirected-paths.md) | What does a strategy read at an absolute path? | Its snapshot, through a seccomp listener | 2 us become 50 us for each lookup |
 | [session-interception](decisions/session-interception.md) | Can absolute paths do without the listener? | No: mounts, Landlock and a later check each break a promise | 3 us become 16 us for each lookup |
 | [gray-failures](decisions/gray-failures.md) | What shows a broken link? | Retransmission timeouts | Exclusion after 2.5 s |
