@@ -13,11 +13,20 @@ constexpr double kCoreCountHysteresis = 0.2;
 constexpr double kMinCoreImbalance = 0.08;
 // Covers the kernel's own threads, and tasks that end between two measurements.
 constexpr double kMaxForeignShare = 0.15;
-// The cores of bulk work are saturated if they are idle for less than this share of an interval.
-constexpr double kMinBulkIdleShare = 0.04;
+// A stage's cores are saturated if they are idle for less than this share of an interval.
+constexpr double kMinIdleShare = 0.04;
 constexpr double kSaturationSampleCount = 8;
 // What a step stage keeps of its spare cores while bulk work is saturated.
 constexpr double kMinSpareShare = 0.25;
+
+bool saturates_cores(double load, std::size_t core_count) {
+  return load > static_cast<double>(core_count) * (1 - kMinIdleShare);
+}
+
+void move_core(CoreList& source, CoreList& target) {
+  target.push_back(source.back());
+  source.pop_back();
+}
 
 }  // namespace
 
@@ -33,7 +42,7 @@ void CorePolicy::update_loads(const MachineLoads& loads) {
   mean_excess_load_ = update_mean(mean_excess_load_, loads.foreign - loads.idle);
   // The kernel keeps foreign work off the reserved cores only while others are idle.
   const bool is_contended = mean_excess_load_ > kMaxForeignShare * static_cast<double>(core_count_);
-  const bool is_saturated = loads.idle < kMinBulkIdleShare * static_cast<double>(cores_[Stage::kBulk].size());
+  const bool is_saturated = loads.idle < kMinIdleShare * static_cast<double>(cores_[Stage::kBulk].size());
   bulk_saturation_ += ((is_saturated ? 1 : 0) - bulk_saturation_) / kSaturationSampleCount;
   const StageArray<double> shares = compute_shares();
   for (const Stage stage : kStepStages) {
@@ -41,6 +50,26 @@ void CorePolicy::update_loads(const MachineLoads& loads) {
     if (std::abs(share - static_cast<double>(cores_[stage].size())) > 0.5 + kCoreCountHysteresis) {
       resize_stage(stage, std::lround(share));
     }
+    // Saturation hides a stage's demand, so its share may never grow. With a smaller one, it would return the core.
+    const std::size_t core_count = cores_[stage].size();
+    if (core_count > 0 && saturates_cores(mean_loads_[stage], core_count) &&
+        share > static_cast<double>(core_count) + 0.5 - kCoreCountHysteresis) {
+      take_unneeded_core(stage);
+    }
+  }
+}
+
+bool CorePolicy::has_unneeded_core(Stage stage) const {
+  return cores_[stage].size() > 1 && !saturates_cores(mean_loads_[stage], cores_[stage].size() - 1);
+}
+
+void CorePolicy::take_unneeded_core(Stage stage) {
+  using enum Stage;
+  for (const Stage source : {kBulk, kVenue, kSession, kCommit}) {
+    if (!has_unneeded_core(source)) continue;
+    if (source != kBulk) resize_stage(source, cores_[source].size() - 1);
+    resize_stage(stage, cores_[stage].size() + 1);
+    return;
   }
 }
 
@@ -78,17 +107,12 @@ StageArray<double> CorePolicy::compute_shares() const {
 }
 
 void CorePolicy::resize_stage(Stage stage, std::size_t core_count) {
-  const auto move_core = [](CoreList& source, CoreList& target) {
-    target.push_back(source.back());
-    source.pop_back();
-  };
   CoreList& bulk_cores = cores_[Stage::kBulk];
   while (cores_[stage].size() > core_count) move_core(cores_[stage], bulk_cores);
   while (cores_[stage].size() < core_count && bulk_cores.size() > 1) {
     // A spare core that would saturate bulk work would only be returned again.
-    const bool is_spare = static_cast<double>(cores_[stage].size()) * (1 - kMinBulkIdleShare) > mean_loads_[stage];
-    if (is_spare && static_cast<double>(bulk_cores.size() - 1) * (1 - kMinBulkIdleShare) < mean_loads_[Stage::kBulk])
-      break;
+    const bool is_spare = !saturates_cores(mean_loads_[stage], cores_[stage].size());
+    if (is_spare && !has_unneeded_core(Stage::kBulk)) break;
     const auto disk_core = std::ranges::find(bulk_cores, disk_core_);
     if (disk_core != bulk_cores.end())
       std::iter_swap(disk_core, stage == Stage::kCommit ? bulk_cores.end() - 1 : bulk_cores.begin());

@@ -34,6 +34,10 @@ class CorePolicy {
  private:
   StageArray<double> compute_shares() const;
   void resize_stage(Stage stage, std::size_t core_count);
+  // Whether the stage's other cores could take its load without saturating.
+  bool has_unneeded_core(Stage stage) const;
+  // Gives `stage` one more core, if another stage has an unneeded one.
+  void take_unneeded_core(Stage stage);
 
   std::size_t core_count_;
   int disk_core_;

@@ -72,6 +72,21 @@ TEST(CorePolicyTest, MeetsChangingDemandsOnAnyCoreCountAndThenMovesNoCore) {
   });
 }
 
+TEST(CorePolicyTest, SaturatedStageTakesAnotherStagesSpareCoreAndKeepsIt) {
+  for (const Stage saturated_stage : {Stage::kVenue, Stage::kSession}) {
+    SimulatedMachine machine(6);
+    machine.demands.fill(0.15);
+    machine.demands[Stage::kCommit] = 1.55;
+    machine.run_intervals(20);
+    machine.demands[saturated_stage] = 1.25;
+    machine.run_intervals(20);
+    for (int interval = 0; interval < 20; ++interval) {
+      machine.run_intervals(1);
+      for (const Stage stage : kStepStages) ASSERT_EQ(machine.measure_loads().stages[stage], machine.demands[stage]);
+    }
+  }
+}
+
 TEST(CorePolicyTest, ReleasesAllCoresWhenIdleOrWhenOtherProgramsNeedThem) {
   for (const bool is_idle : {false, true}) {
     SimulatedMachine machine(32);
