@@ -10,6 +10,7 @@
 
 #include <csignal>
 
+#include "io/process.h"
 #include "io/temporary_directory.h"
 #include "journal/client/journal_connections.h"
 #include "journal/client/replicated_store.h"
@@ -75,6 +76,18 @@ class ReplicaProcesses {
 
   void wait_for_exit(int index) {
     if (process_ids_[index] != 0) waitpid(std::exchange(process_ids_[index], 0), nullptr, 0);
+  }
+
+  // Reaps the replicas that have ended, and returns a line with the status of each.
+  std::string reap_ended_replicas() {
+    std::string lines;
+    for (int index = 0; index < 3; ++index) {
+      int status = 0;
+      if (process_ids_[index] == 0 || waitpid(process_ids_[index], &status, WNOHANG) <= 0) continue;
+      process_ids_[index] = 0;
+      lines += fmt::format("replica {}: {}\n", index, describe_wait_status(status));
+    }
+    return lines;
   }
 
   void stop_replica(int index, int signal_number) {

@@ -208,11 +208,11 @@ TEST_F(LocalJournalTest, ReportsCorruption) {
 
 class ReplicatedJournalTest : public testing::Test {
  protected:
-  void wait_for_full_redundancy() const {
+  void wait_for_full_redundancy() {
     const Timestamp deadline = get_monotonic_time() + 60 * kSecond;
     while (!verify_journal(path_).warnings.empty() && get_monotonic_time() < deadline) sleep_for(20 * kMillisecond);
     const JournalVerification verification = verify_journal(path_);
-    ASSERT_EQ(verification.warnings, Messages{});
+    ASSERT_EQ(verification.warnings, Messages{}) << replicas_.reap_ended_replicas();
     ASSERT_EQ(verification.errors, Messages{});
   }
 
@@ -347,13 +347,13 @@ TEST_F(ReplicatedJournalTest, PausedReplicaStallsNobodyAndCatchesUpAfterWriterEx
     const std::string stream = std::to_string(index);
     // A replica that has copied this stream has the reports that its recovery needs from the paused one.
     write_sealed_stream(*store_, "ready/" + stream, kDependent, Records(1));
-    wait_for_full_redundancy();
+    ASSERT_NO_FATAL_FAILURE(wait_for_full_redundancy());
     replicas_.pause_replica(index);
     write_sealed_stream(*store_, stream, index == 0 ? kBulk : kDependent, records);
     expect_stream(*store_, stream, records, true);
     store_ = replicas_.connect();
     replicas_.send_signal(index, SIGCONT);
-    wait_for_full_redundancy();
+    ASSERT_NO_FATAL_FAILURE(wait_for_full_redundancy());
   }
 }
 
