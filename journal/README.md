@@ -170,6 +170,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [second-promise-check](measurements/second-promise-check.md) | Do they hold with the lone survivor, control relays and the packed feed? | Recorded runs, with the disks of all machines | 4 defects; all 7 planted bugs caught |
 | [scale](measurements/scale.md) | What do small tests miss? | A stale journal reader | 12 of 102,400 seeds |
 | [intermittent-failures](measurements/intermittent-failures.md) | Are rare failures product faults? | Some; others are test races | 13 failures in 42,100 C++ runs, then 0 |
+| [two-cores](measurements/two-cores.md) | Do the tests pass on 2 cores? | Those of the release build do; the build, lint and sanitizers were not run | 79 minutes, as the sum of 10 shards |
 | [review](measurements/review.md) | What did a model's review find? | Defects in the ring and `verify` | 3 defects |
 | [test-build](decisions/test-build.md) | Where do planted bugs go? | Separately compiled objects | |
 | [system-libraries](decisions/system-libraries.md) | Use libraries that link only dynamically? | No | |
