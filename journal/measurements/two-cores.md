@@ -25,14 +25,14 @@ Memory was not limited, and `taskset` does not hide the other cores from a progr
 `CorePolicyTest.MeetsChangingDemandsOnAnyCoreCountAndThenMovesNoCore` failed at seed 130, outside its default 100. On 6 cores, the venue needed 1.22 and had 1, while the commit stage
 needed 1.54 and had 3. A measured load cannot exceed the stage's cores, so the venue's share stayed within the hysteresis. Also, a stage could take cores only from bulk work, which had its last one.
 
-Now a saturated stage takes a core from any stage that this does not saturate, if its share is large enough to keep that core. Failed phases of that test in 20,000 seeds of 4 phases:
+Now a saturated stage takes a core from any stage that this does not saturate, if its share is large enough to keep that core. Phases with an unmet demand, in 20,000 seeds of 4 phases:
 
 | Machines | Before | After |
 |---|---|---|
 | 5 cores or more | 72 | 3 |
-| Fewer, on which the scheduler does not run | 35 | 33 |
+| Fewer, on which the scheduler does not run | 34 | 32 |
 
-The 3 have 5 cores, and no stage there can give one up: it would saturate, or lose its only core. So the test still fails at other seeds, first at 192, which has 4 cores.
+The 3 have 5 cores, and no stage there can give one up: it would saturate, or lose its only core. So the test still fails at other seeds, first at 192, which has 4 cores. Seed 6538, also with 4, moves a core late before and after the change.
 `SaturatedStageTakesAnotherStagesSpareCoreAndKeepsIt` fails without the change. Only the simulated machine shows the gain; no night was timed.
 **Not built:** moving a nearly idle stage to the cores of bulk work, which may resolve the rest.
 
@@ -41,7 +41,7 @@ The 3 have 5 cores, and no stage there can give one up: it would saturate, or lo
 It failed once, at a load average of 200, with `journal-1 lacks records of stream 1 from index 0`, and then hung. One replica's process had ended, reportedly with status 1. **Why it ended is unknown.**
 
 - The directory of that run had no `error` file, so the replica reported no exception. Its last write preceded its pause, and its peers went on committing.
-- The disassembly of the release build shows no call of an exit function with status 1 in a replica's code. A raw wait status of 1 means SIGHUP, and ASan also exits with 1. The run's output is lost.
+- The disassembly of the release build shows no call of an exit function with status 1 in a replica's code. A raw wait status of 1 means SIGHUP, and ASan also exits with 1. The run's output was not found.
 - SIGHUP to the paused replica gives the same message. No sender is known.
 - It passed 115 times with four copies beside a shard on one pair, 38 times with ASan and UBSan, and 18 times within the whole test program.
 
