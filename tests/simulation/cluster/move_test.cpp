@@ -81,6 +81,8 @@ TEST(MoveTest, LateInARunLeavesOnlyAMachineThatStaysSlower) {
   EXPECT_EQ(launch.count_moves(kFirstSession), 0);
   launch.run_for(40 * kSecond);
   EXPECT_EQ(launch.count_moves(kFirstSession), 1);
+  // Other sessions may make room for it, but none moves back and forth.
+  for (const auto& [session, stream] : launch.streams) EXPECT_LE(launch.count_moves(session), 1);
 }
 
 TEST(MoveTest, StartsNoFollowerWhoseBooksWouldTakeUntilTheEnd) {
