@@ -40,7 +40,7 @@ COUNTERS = ["faults_injected", "node_restarts", "worker_restarts", "machines_exc
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=10)
-    parser.add_argument("--first-seed", type=int, default=int(time.time()) * 1000, help="by default, a new one")
+    parser.add_argument("--first-seed", type=int, default=time.time_ns() // 10**6 * 1000, help="by default, a new one")
     parser.add_argument("--seed-step", type=int, default=1, help="with 5, all or none of the runs use machines")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--directory", type=Path, default=BUILD_DIRECTORY / "soak", help="keeps the failed runs")
