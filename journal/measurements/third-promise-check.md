@@ -54,6 +54,8 @@ A planted bug that takes a partly filled order for final, and so delays its canc
 | `bench/night.py --scale 0.002 --seed 77 --hashes` | 861520a118dcebcb, as with e8846b8c |
 | The 185 regression scripts | 182 passed. `unreadable_replica`, `sparse_tape_memory` and `worker_exceeds_4_gib` reached their timeouts at a load average above 100. They then passed there, and on a quiet 8-core machine in 7, 10 and 95 s. Side by side under load, the first took 118 s, and 123 s with e8846b8c |
 
+41bd1a9f then changed how a machine divides its cores. On it, only these were repeated, and passed: the hashes of the night, `test_durability.py`, and 12 runs of the soak, two of them with 65 strategies.
+
 ## Tests
 
 | Test | Finding |
