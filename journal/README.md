@@ -112,6 +112,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [profile](decisions/profile.md) | How is a run's time measured? | Open intervals and histograms in shared counters | |
 | [four-cores](measurements/four-cores.md) | Did shorter rounds slow a machine with 4 cores? | No, although it makes 5% more rounds | 18.7 s against 19.3 at 704fc3c |
 | [night-profiles](measurements/night-profiles.md) | Where does the night's time go? | The profile after each large change | |
+| [one-machine-nights](measurements/one-machine-nights.md) | Where does a full night on 32 cores spend its time? | The profiles of its full nights | |
 | [feed-traffic](measurements/feed-traffic.md) | What does a cluster send, and what did each change save? | Over four fifths was the feed | 12.1 GB instead of 23.3 |
 | [multicast-namespaces](measurements/multicast-namespaces.md) | Does a lossy multicast night work on 100 machines? | Yes, as namespaces | The exports of one machine |
 | [host-cost](measurements/host-cost.md) | What do hosts cost on small machines? | The relay and the books | 45% and 42% |

@@ -143,7 +143,7 @@ The ratio is under the target of 1.3, because the balancer finds machines that a
 4f52decc ran on 249 workers, with seed 8301, a compressed tape and the three kills. Its verdicts were correct, and **all 33 export hashes equalled those of one machine**. The virtual network had 443 to 479 machines, of which the others
 ran other loads, and at that size it can delay the first packet to a peer. This cluster's median commit was 28% faster than that of the 500 machines above, so the two times do not show the balancer's gain.
 
-01e6069b ran on the same machines 37 minutes later, with seed 8302 and a cluster file whose only role is the sequencer's. Its verdicts were correct too. Each probe ran just before its night, while the agents started.
+01e6069b ran on the same machines 37 minutes later, with seed 8302 and a cluster file whose only role is the sequencer's. Its verdicts were correct too, and its hash of all exports, `5f23fde6787a16de`, is that of one machine. Each probe ran just before its night, while the agents started.
 
 | | Seed 8301 | Seed 8302 |
 |---|---|---|
