@@ -19,4 +19,16 @@
 **What stands in the way.** The busiest session's commits take 236 s, and its gateway 26 s. Replays, whose code changed little, took 18% less CPU time on the second VM, so much of the difference is the machine.
 That VM ran a tenth of a night in 43.8, 43.2 and 37.9 s, alternating with 75.2, 64.4 and 57.3 s for 5b9f063, and grew quieter meanwhile.
 
+On a third VM, e0d9fd90 alternated with the probe, which took 263, 234 and 258 s. Its only change of the product is the core policy's 41bd1a9f, which has no timing of its own. Replays took 13 to 18% more CPU time than on the second VM.
+
+| Seed | 8303 | 8304 | 8305 |
+|---|---|---|---|
+| Last verdict; last seal, s | **364**; 358 | **339**; 333 | **333**; 327 |
+| Limit, for its CPU seconds | 257 s for 8,210 | 242 s for 7,730 | 234 s for 7,500 |
+| The busiest `sim` session: commits; us for each | 449,719; 756 | 438,229; 725 | 465,095; 669 |
+| The probe's round, us | 515 | 456 | 497 |
+| Cores: computing, sending, waiting | 85, 9, 6% | 85, 9, 6% | 85, 9, 6% |
+
+So a commit takes about 1.5 of the probe's rounds, and the CPU time alone nearly equals the target.
+
 On the first VM, exporting the inputs of `busiest` took 8 s, the raw feed 8 s, `diff` of all strategies 8 s, and `replay` of `busiest` 2 s. The profile of `verify` is flat: no function has 8%.
