@@ -38,11 +38,11 @@ The 3 have 5 cores, and no stage there can give one up: it would saturate, or lo
 
 ### A replica ended during `PausedReplicaStallsNobodyAndCatchesUpAfterWriterExits`
 
-It failed once, at a load average of 200, with `journal-1 lacks records of stream 1 from index 0`, and then hung. One replica's process had ended, reportedly with status 1. **Why it ended is unknown.**
+It failed once, at a load average of 200, with `journal-1 lacks records of stream 1 from index 0`, and then hung. One replica's process had ended, reportedly with status 1. It failed again later, and then printed that the paused replica had died of SIGHUP.
 
 - The directory of that run had no `error` file, so the replica reported no exception. Its last write preceded its pause, and its peers went on committing.
 - The disassembly of the release build shows no call of an exit function with status 1 in a replica's code. A raw wait status of 1 means SIGHUP, and ASan also exits with 1. The run's output was not found.
-- SIGHUP to the paused replica gives the same message. No sender is known.
+- SIGHUP to the paused replica gives the same message. The sender is outside Lomond: that test run was in the background of a shell that ended at about that time. A script with only two sleeping children, started likewise, also lost its stopped child to SIGHUP and kept the running one.
 - It passed 115 times with four copies beside a shard on one pair, 38 times with ASan and UBSan, and 18 times within the whole test program.
 
 The hang was the test's. Its assertion ended only a helper, so it paused a second replica, and `open_sink` correctly waited for a quorum. It now ends at the first failure, and prints the status of each replica that has ended.
