@@ -25,7 +25,7 @@ Sending each record without waiting for its commit does not work: a mailbox hold
 **Third fix.** The staged records of a host are now in a file of its machine's supervisor, so they outlast the host. Under `ulimit -f`, those that do not fit stay in the host.
 
 **Not fixed.** The staged record is lost with its machine or supervisor, and when its host moves. Only a flush on other machines before each input can survive that, and that is a run without prediction and
-forecasts, which took 566 s instead of 93.5 s in [the measurement](../../../docs/reference/predicted-orders.md#measurements).
+forecasts, which took 566 s instead of 93.5 s in [the measurement](../../decisions/predicted-orders.md).
 
 **Tests.** `test_restart_that_contradicts_a_prediction_of_the_same_session_halts`, `test_prediction_of_another_session_commits_orders_before_their_fills`,
 `test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_worker` and `test_restart_that_changes_only_predicted_timers_halts`.
