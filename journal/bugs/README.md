@@ -15,6 +15,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A late reply of a publisher's parent stalled its machine for good](cluster/late-parent-reply.md)
 - [A launch's number was used twice](cluster/launch-number-reused.md)
 - [Simultaneous launchers shared a launch number](cluster/launchers-shared-a-launch-number.md)
+- [A light stage kept its core while another was saturated](cluster/light-stage-kept-its-last-core.md)
 - [Low disks saturated the controller of 500 machines](cluster/low-disks-saturated-the-controller.md)
 - [A machine's fault halted a strategy for good](cluster/machine-fault-halts-strategy.md)
 - [A moved cluster file made a run unusable](cluster/moved-cluster-file-blocked-run.md)

@@ -42,7 +42,8 @@ void CorePolicy::update_loads(const MachineLoads& loads) {
   mean_excess_load_ = update_mean(mean_excess_load_, loads.foreign - loads.idle);
   // The kernel keeps foreign work off the reserved cores only while others are idle.
   const bool is_contended = mean_excess_load_ > kMaxForeignShare * static_cast<double>(core_count_);
-  const bool is_saturated = loads.idle < kMinIdleShare * static_cast<double>(cores_[Stage::kBulk].size());
+  const std::size_t bulk_core_count = cores_[Stage::kBulk].size();
+  const bool is_saturated = saturates_cores(static_cast<double>(bulk_core_count) - loads.idle, bulk_core_count);
   bulk_saturation_ += ((is_saturated ? 1 : 0) - bulk_saturation_) / kSaturationSampleCount;
   const StageArray<double> shares = compute_shares();
   for (const Stage stage : kStepStages) {
@@ -60,7 +61,12 @@ void CorePolicy::update_loads(const MachineLoads& loads) {
 }
 
 bool CorePolicy::has_unneeded_core(Stage stage) const {
-  return cores_[stage].size() > 1 && !saturates_cores(mean_loads_[stage], cores_[stage].size() - 1);
+  double shared_load = mean_loads_[Stage::kBulk];
+  for (const Stage other : kStepStages) shared_load += cores_[other].empty() ? mean_loads_[other] : 0;
+  const std::size_t core_count = cores_[stage].size();
+  if (core_count > 1) return !saturates_cores(stage == Stage::kBulk ? shared_load : mean_loads_[stage], core_count - 1);
+  return core_count == 1 && stage != Stage::kBulk &&
+         !saturates_cores(shared_load + mean_loads_[stage], cores_[Stage::kBulk].size());
 }
 
 void CorePolicy::take_unneeded_core(Stage stage) {
@@ -111,7 +117,7 @@ void CorePolicy::resize_stage(Stage stage, std::size_t core_count) {
   while (cores_[stage].size() > core_count) move_core(cores_[stage], bulk_cores);
   while (cores_[stage].size() < core_count && bulk_cores.size() > 1) {
     // A spare core that would saturate bulk work would only be returned again.
-    const bool is_spare = !saturates_cores(mean_loads_[stage], cores_[stage].size());
+    const bool is_spare = !saturates_cores(mean_loads_[stage], std::max<std::size_t>(cores_[stage].size(), 1));
     if (is_spare && !has_unneeded_core(Stage::kBulk)) break;
     const auto disk_core = std::ranges::find(bulk_cores, disk_core_);
     if (disk_core != bulk_cores.end())

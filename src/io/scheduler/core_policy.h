@@ -34,7 +34,7 @@ class CorePolicy {
  private:
   StageArray<double> compute_shares() const;
   void resize_stage(Stage stage, std::size_t core_count);
-  // Whether the stage's other cores could take its load without saturating.
+  // Whether the stage's other cores, or without any those of Stage::kBulk, could take its load without saturating.
   bool has_unneeded_core(Stage stage) const;
   // Gives `stage` one more core, if another stage has an unneeded one.
   void take_unneeded_core(Stage stage);

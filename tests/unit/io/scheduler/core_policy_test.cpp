@@ -87,6 +87,19 @@ TEST(CorePolicyTest, SaturatedStageTakesAnotherStagesSpareCoreAndKeepsIt) {
   }
 }
 
+TEST(CorePolicyTest, SaturatedStageTakesTheOnlyCoreOfALightStage) {
+  SimulatedMachine machine(5);
+  machine.demands = {{1, 0.4, 0.4, 0.1}};
+  machine.run_intervals(20);
+  ASSERT_EQ(machine.count_cores(Stage::kBulk), 1);
+  machine.demands = {{1, 1.25, 0.2, 0.1}};
+  machine.run_intervals(20);
+  for (int interval = 0; interval < 20; ++interval) {
+    machine.run_intervals(1);
+    ASSERT_EQ(machine.measure_loads().stages, machine.demands);
+  }
+}
+
 TEST(CorePolicyTest, ReleasesAllCoresWhenIdleOrWhenOtherProgramsNeedThem) {
   for (const bool is_idle : {false, true}) {
     SimulatedMachine machine(32);
