@@ -56,6 +56,19 @@ On 178 other machines, the next two nights took 246 and 242 s. The policy's own 
 - **That every machine behind the median needs help.** 356 replays and checks restarted, mostly from machines that would have ended long before the last. A saturated machine must now need 60% of the longest remaining time.
 - **That the balancer leaves wide sessions alone.** They wait for their gateways, so they looked critical, and each follower rebuilt the strategy's books twice on one core.
 
+### One mover
+
+That `OffloadPolicy` was a second mover beside the balancer, with a switch and seven thresholds of its own. The balancer had ignored such machines because their sessions mostly wait for the feed, which waits for the core.
+Its model now gives each machine the longer of two times: that of its slowest session's steps, and that of its measured CPU work.
+
+| Question | Decision |
+|---|---|
+| Is the work outside the sessions a share of the core, or an amount? | An amount. As a share, the books that run ahead early in a default night would rule out targets for hours of steps |
+| May that remainder be negative? | Yes. Clamped to 0, an overestimate of the sessions' books made an idle machine CPU-bound in `MoveTest` |
+| When is a machine critical? | When it is 85% busy. A ratio of modeled times missed a saturated machine, because it counted the neighbors' work twice |
+| Do replays still restart elsewhere? | No. They were 7% of the CPU time, and needed a kind of move of their own. A `sim` session's books therefore stay behind, which the model counts |
+| Does a host still continue in a narrower window? | No. Since d4646f45, every host drops the instruments of departed sessions |
+
 ## One machine
 
 The full night takes 255 s on 32 cores, which misses the target of 200 s. A quarter of a night with its kills took 85 s on 32 cores of a Zen 3 VM at eb2b0b03, with 12% steal time. Its 1,485 CPU seconds are a limit of 186 s for a night. The killed host cost about 6 s.

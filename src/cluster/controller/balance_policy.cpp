@@ -28,7 +28,7 @@ PlacementModel BalancePolicy::model_placement(const ConfigurationDraft& draft,
         health.session_loads.empty() && health.other_load > 0 && health.load.idle_share < kMinIdleShareBesideOtherRun;
     machines.push_back(
         {static_cast<double>(spec.core_count), latencies.at(machine), static_cast<double>(health.load.probe_time),
-         health.other_load,
+         health.other_load, history_.get_background_work(machine), history_.get_busy_share(machine),
          !spec.is_spare && !has_other_run && health.load.idle_share >= draft.setup.settings.min_target_idle_share,
          std::move(peer_machines[machine])});
   }

@@ -98,7 +98,6 @@ std::optional<Configuration> Controller::plan_configuration(const Configuration&
     evacuate_machines(draft);
     limit_sequencer_wait(draft, sequencer_waits_);
     link_policy_.avoid_broken_links(draft);
-    offload_policy_.offload_machines(draft);
     balance_policy_.balance_sessions(draft);
     add_missing_publishers(draft);
     replace_voters(draft);

@@ -5,7 +5,6 @@
 #include "cluster/controller/link_policy.h"
 #include "cluster/controller/machine_policy.h"
 #include "cluster/controller/move_policy.h"
-#include "cluster/controller/offload_policy.h"
 #include "cluster/controller/pace_policy.h"
 #include "cluster/controller/replica_policy.h"
 #include "cluster/controller/state/peer_messages.h"
@@ -31,7 +30,6 @@ class Controller {
   ClusterView view_;
   MachinePolicy machine_policy_;
   MovePolicy move_policy_;
-  OffloadPolicy offload_policy_;
   BalancePolicy balance_policy_;
   PacePolicy pace_policy_;
   LinkPolicy link_policy_;

@@ -75,15 +75,11 @@ bool is_session_movable(const ConfigurationDraft& draft, NodeIndex host, Session
          std::ranges::count(draft.suspensions, session.strategy_index, &Suspension::strategy_index) == 0;
 }
 
-bool has_room_for_move(const ConfigurationDraft& draft) {
-  constexpr std::size_t kMaxAddedNodeCount = 3;
-  // Forced moves get the last quarter.
-  return draft.nodes.size() + kMaxAddedNodeCount <= kMaxNodeCount / 4 * 3;
-}
-
 bool start_move(ConfigurationDraft& draft, NodeIndex source, const std::vector<SessionAssignment>& sessions,
                 MachineIndex target) {
-  if (!has_room_for_move(draft)) return false;
+  constexpr std::size_t kMaxAddedNodeCount = 3;
+  // Forced moves get the last quarter.
+  if (draft.nodes.size() + kMaxAddedNodeCount > kMaxNodeCount / 4 * 3) return false;
   draft.add_missing_publisher(target);
   const NodeIndex successor = draft.add_host(source, sessions, target);
   draft.added_nodes.back().is_added_for_move = true;

@@ -8,8 +8,6 @@ namespace lomond {
 
 // Returns whether the session of `host` is neither pinned nor moving.
 bool is_session_movable(const ConfigurationDraft& draft, NodeIndex host, SessionAssignment session);
-// Returns false at the node limit of the moves that nothing forces.
-bool has_room_for_move(const ConfigurationDraft& draft);
 // Adds the successor on `target`, with a publisher if that has none. Returns false at the node limit.
 bool start_move(ConfigurationDraft& draft, NodeIndex source, const std::vector<SessionAssignment>& sessions,
                 MachineIndex target);

@@ -42,7 +42,7 @@ std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeInde
     return draft.view.machines[machine].health.load.is_memory_low(draft.setup.settings);
   };
   if (!std::ranges::all_of(targets, lacks_memory)) std::erase_if(targets, lacks_memory);
-  if (draft.setup.has_predictors) avoid_reserved_machines(draft, targets);
+  avoid_reserved_machines(draft, targets);
   return targets;
 }
 

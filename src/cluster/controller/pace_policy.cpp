@@ -14,6 +14,12 @@ constexpr Duration kMinLeadDuration = 4 * kSecond;
 // Of a session's time. Otherwise its books or its strategy limit it, which would gain nothing from idle cores.
 constexpr double kMinQuorumShare = 0.4;
 
+bool is_bound_by_commits(const MachineHealth& health) {
+  return std::ranges::any_of(health.session_loads, [&](const SessionLoad& load) {
+    return load.step_count * health.quorum_latency > kMinQuorumShare * load.total_time;
+  });
+}
+
 void select_paced_machines(const LaunchSetup& setup, const Configuration& configuration, ClusterView& view) {
   const std::vector<std::vector<MachineIndex>> peer_machines = configuration.list_peer_machines(setup);
   for (MachineView& machine : view.machines) machine.must_pace_books = false;
@@ -28,15 +34,6 @@ void select_paced_machines(const LaunchSetup& setup, const Configuration& config
 }
 
 }  // namespace
-
-bool is_bound_by_commits(const MachineHealth& health, const SessionLoad& load) {
-  return load.step_count * health.quorum_latency > kMinQuorumShare * load.total_time;
-}
-
-bool is_bound_by_commits(const MachineHealth& health) {
-  return std::ranges::any_of(health.session_loads,
-                             [&](const SessionLoad& load) { return is_bound_by_commits(health, load); });
-}
 
 void PacePolicy::update_pace(const LaunchSetup& setup, const Configuration& configuration, ClusterView& view) {
   // Multicast and the wall clock keep all hosts together, and their packets do not wait.

@@ -6,10 +6,6 @@
 
 namespace lomond {
 
-// Returns whether the session, or any of the machine's, spends much of its time in quorums.
-bool is_bound_by_commits(const MachineHealth& health, const SessionLoad& load);
-bool is_bound_by_commits(const MachineHealth& health);
-
 class PacePolicy {
  public:
   // Sets the view's slowest_position, and its ahead_position, which is 0 if no session is ahead. Sets must_pace_books

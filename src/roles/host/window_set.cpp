@@ -95,8 +95,7 @@ void WindowSet::sample_activity() {
   for (WindowIndex index = 0; index < kMaxWindowCount; ++index) activities[index] = pool_.take_activity(index);
   merge_windows();
   for (WindowIndex index = 0; index < kMaxWindowCount; ++index) {
-    if (narrow_window(index, activities[index]) || slots_[index].full_count < kMinFullSampleCount)
-      activities[index].clear();
+    if (slots_[index].full_count < kMinFullSampleCount) activities[index].clear();
     split_window(index, activities[index]);
     slots_[index].full_count = 0;
   }
@@ -119,22 +118,6 @@ void WindowSet::split_window(WindowIndex index, std::span<const SessionActivity>
   if (strategies.empty()) return;
   const std::size_t added_size = kTrailingWindowSliceCount * slots_[index].window->get_slice_size();
   if (ring_.get_used_size() + added_size <= ring_.get_memory_budget()) move_to_trailing_window(index, strategies);
-}
-
-// Once half of a window's sessions have departed, the others continue in one that has only their instruments. Only with
-// predictors do the replays leave too, which would otherwise lose the books that they copy. Returns whether it did so.
-bool WindowSet::narrow_window(WindowIndex index, std::span<const SessionActivity> activity) {
-  if (!context_.get_spec().cluster.has_predictors || activity.empty() || !slots_[index].window ||
-      find_free_index().value_or(kSharedWindow) == kSharedWindow)
-    return false;
-  const std::vector<SessionAssignment>& sessions = slots_[index].window->get_sessions();
-  if (2 * std::ranges::count_if(sessions, std::bind_front(&WorkerPool::has_departed, &pool_)) < std::ssize(sessions))
-    return false;
-  std::set<std::uint32_t> strategies;
-  for (const SessionActivity& session : activity) strategies.insert(session.strategy_index);
-  move_to_trailing_window(index, strategies);
-  ++get_counter("windows_narrowed");
-  return true;
 }
 
 // A session with a long delay needs many slices at once. In the main window, each has the books of all strategies.

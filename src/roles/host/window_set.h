@@ -30,7 +30,6 @@ class WindowSet {
   void sample_activity();
   void merge_windows();
   void split_window(WindowIndex index, std::span<const SessionActivity> activity);
-  bool narrow_window(WindowIndex index, std::span<const SessionActivity> activity);
   std::optional<WindowIndex> find_free_index() const;
   HostWindow& open_window(WindowIndex index, std::vector<SessionAssignment> sessions);
   void start_trailing_builder(WindowIndex index, SliceIndex first_slice);

@@ -150,7 +150,7 @@ def test_session_that_no_follower_reproduces_keeps_running(network, tape, strate
 
 
 def test_host_with_predictors_drops_the_books_of_departed_sessions(network, tape, strategy_file, expected_digests):
-    """p2 cannot move, and continues in a window with only its instrument."""
+    """p2 cannot move, and its `live` host continues with only its instrument."""
     text = format_spec(strategy_file, "parameters.uses_pid = 1\n", "predictor = true\nhosts = 1\n")
     run = PacedRun(network, tape, text)
     run.add_machine(5)
@@ -159,7 +159,7 @@ def test_host_with_predictors_drops_the_books_of_departed_sessions(network, tape
     wait_until(lambda: read_status(run.directory)["counters"].get("sessions_handed_over") == 2)
     run.numbers = [1, 2, 3, 4, 5]
     run.write_cluster_file()
-    wait_until(lambda: read_status(run.directory)["counters"].get("windows_narrowed") == 2)
+    wait_until(lambda: read_status(run.directory)["counters"].get("subscriptions_narrowed", 0) > 0)
     run.finish(1)
     first, second = read_summary(run.directory)["strategies"]
     assert [strategy["live_vs_replay"]["verdict"] for strategy in (first, second)] == ["identical", "strategy"]

@@ -29,6 +29,61 @@ struct SteppingLaunch : SimulatedLaunch {
   }
 };
 
+// Each session has two commits and 10 ms of computation per slice, as with a predictor.
+struct ComputingLaunch : SteppingLaunch {
+  explicit ComputingLaunch(double first_background_time) : SteppingLaunch(8) {
+    for (auto& [session, stream] : streams) {
+      stream.step_count = 2;
+      stream.cpu_time = 0.01;
+    }
+    for (SimulatedMachine& machine : machines) machine.background_time = 0.02;
+    machines[kFirstWorker].background_time = first_background_time;
+    feed_time = 0.07;
+  }
+
+  std::size_t count_sessions(MachineIndex machine) const {
+    return std::ranges::count(streams, machine, [&](const auto& entry) { return find_session_machine(entry.first); });
+  }
+};
+
+TEST(MoveTest, RelievesACpuBoundMachineUntilItEndsWithTheOthers) {
+  ComputingLaunch launch(0.05);
+  launch.run_for(60 * kSecond);
+  EXPECT_EQ(launch.count_sessions(kFirstWorker), 2);
+  EXPECT_EQ(launch.get_counters().sessions_handed_over, 2);
+}
+
+TEST(MoveTest, LeavesABusyMachineAloneWhileItKeepsUpWithTheFeed) {
+  ComputingLaunch launch(0.05);
+  launch.feed_time = 0.12;
+  launch.run_for(60 * kSecond);
+  EXPECT_TRUE(launch.get_latest().added_nodes.empty());
+}
+
+TEST(MoveTest, MovesNothingBetweenEquallyCpuBoundMachines) {
+  ComputingLaunch launch(0.02);
+  launch.feed_time = 0;
+  launch.run_for(60 * kSecond);
+  EXPECT_TRUE(launch.get_latest().added_nodes.empty());
+}
+
+TEST(MoveTest, RelievesACpuBoundMachineOnlyOntoUnreservedOnes) {
+  ComputingLaunch launch(0.05);
+  for (NodeSpec& node : launch.setup.topology)
+    node.reserves_machine = node.role == Role::kEngine && node.role_index > 1;
+  launch.run_for(60 * kSecond);
+  EXPECT_EQ(launch.count_sessions(kFirstWorker), 3);
+  EXPECT_EQ(launch.count_sessions(kFirstWorker + 1), 5);
+}
+
+TEST(MoveTest, MovesTheComputingNeighborsOfAPinnedSessionThatWaitsForCommits) {
+  ComputingLaunch launch(0.02);
+  launch.streams[kFirstSession] = {.reproducible_count = 0, .step_count = 100};
+  launch.run_for(60 * kSecond);
+  EXPECT_EQ(launch.find_session_machine(kFirstSession), kFirstWorker);
+  EXPECT_EQ(launch.count_sessions(kFirstWorker), 1);
+}
+
 TEST(MoveTest, LeavesEqualMachinesAlone) {
   SteppingLaunch launch(8);
   launch.run_for(30 * kSecond);

@@ -58,6 +58,7 @@ void inject_random_fault(SimulatedLaunch& launch) {
     case 8:
       machine.load.probe_time = 1 + static_cast<Duration>(random.draw_below(5));
       machine.step_latency = 1e-3 * static_cast<double>(machine.load.probe_time);
+      machine.background_time = random.draw_fraction();
       return;
     default:
       return launch.cut_links.clear();
@@ -85,6 +86,7 @@ void draw_settings(SimulatedLaunch& launch) {
                            .min_slowdown = 1 + 4 * random.draw_fraction(),
                            .machines_per_slow_machine = 1 + random.draw_below(16),
                            .min_critical_share = random.draw_fraction(),
+                           .min_busy_share = random.draw_fraction(),
                            .min_gain = 0.2 * random.draw_fraction() - 0.05,
                            .min_eviction_gain = 0.02 * random.draw_fraction(),
                            .eviction_margin = 0.2 * random.draw_fraction(),

@@ -65,25 +65,29 @@ void SimulatedMachine::run_host(NodeHealth& host) {
   if (host.handovers != previous_handovers) peer->report_health();
 }
 
-// Each step waits for the machine's latency, and for a part of each other session's steps.
+// Each step waits for the machine's latency, and for a part of each other session's steps. No session is faster than
+// the feed, or than the core can do all work.
 void SimulatedMachine::add_session_loads(MachineHealth& health) const {
   constexpr double kStepWork = 200e-6;
   double total_step_count = 0;
+  double core_time = background_time;
   for (const auto& [index, node] : nodes) {
     const NodeSpec& spec = peer->get_configuration().get_spec(launch_.setup, index);
     if (!spec.holds_window) continue;
     const std::vector<SessionMode> modes = peer->get_configuration().list_session_modes(launch_.setup, index);
     for (std::size_t session = 0; session < modes.size(); ++session) {
-      const double step_count = launch_.streams[spec.sessions[session]].step_count;
-      if (modes[session] == SessionMode::kRun && step_count > 0)
-        health.session_loads.push_back({spec.sessions[session], step_count});
-      if (modes[session] == SessionMode::kRun) total_step_count += step_count;
+      const SimulatedStream& stream = launch_.streams[spec.sessions[session]];
+      if (modes[session] != SessionMode::kRun || stream.step_count == 0) continue;
+      health.session_loads.push_back({spec.sessions[session], stream.step_count, stream.cpu_time});
+      total_step_count += stream.step_count;
+      core_time += stream.cpu_time + stream.step_count * kStepWork;
     }
   }
   for (SessionLoad& load : health.session_loads) {
-    load.active_time = load.step_count * step_latency + (total_step_count - load.step_count) * kStepWork;
-    load.total_time = load.active_time;
     load.wait_time = load.step_count * step_latency;
+    load.active_time = load.cpu_time + load.wait_time + (total_step_count - load.step_count) * kStepWork;
+    load.total_time = std::max({load.active_time, core_time, launch_.feed_time});
+    health.load.idle_share = std::min(health.load.idle_share, 1 - core_time / load.total_time);
     load.book_time = launch_.streams[load.session].book_time;
     load.remaining_share = launch_.remaining_share;
     for (const auto member : kSessionLoadMembers) load.*member *= load.remaining_share;

@@ -20,6 +20,7 @@ struct SimulatedStream {
   std::uint64_t reproducible_count = UINT64_MAX;  // A follower fails beyond it.
   double step_count = 0;                          // Per slice.
   double book_time = 0;                           // Likewise.
+  double cpu_time = 0;                            // Likewise.
 };
 
 class SimulatedMachine final : PeerEnvironment {
@@ -40,6 +41,7 @@ class SimulatedMachine final : PeerEnvironment {
   Duration link_delay = 0;
   MachineLoad load;
   double step_latency = 1e-3;
+  double background_time = 0;  // The CPU time of its other nodes, per slice.
   std::optional<double> slowest_position;
   std::optional<double> slowest_replay_position;
   bool is_leaving = false;  // It then powers off once it may exit.
@@ -114,6 +116,7 @@ class SimulatedLaunch {
   Duration max_delay = 0;
   std::map<SessionAssignment, SimulatedStream> streams;
   double remaining_share = 1;  // Of all sessions.
+  double feed_time = 0;        // Per slice: no session is faster.
   std::uint64_t message_count = 0;
   std::size_t patch_size = 0;  // Of all configurations in heartbeats.
   std::uint64_t committed_record_count = 0;

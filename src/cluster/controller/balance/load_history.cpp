@@ -36,6 +36,11 @@ double get_weight(double quorum_share) { return std::min(quorum_share * quorum_s
 
 double get_work_share(const SessionLoad& load) { return load.total_time > 0 ? get_work(load) / load.total_time : 0; }
 
+double get_book_share(const MachineHealth& health, SessionPath path) {
+  const auto get_path = [](const SessionLoad& load) { return load.session.path; };
+  return 1 / static_cast<double>(std::ranges::count(health.session_loads, path, get_path));
+}
+
 // The shares are of one core's time.
 SessionLoad subtract_delays(SessionLoad load, double neighbor_share, double peer_share) {
   const double sleep_time =
@@ -53,12 +58,18 @@ SessionLoad subtract_delays(SessionLoad load, double neighbor_share, double peer
 void LoadHistory::add_reports(const ClusterView& view, const std::vector<std::vector<MachineIndex>>& peer_machines,
                               double decay) {
   machines_.resize(view.machines.size());
+  Pace run_pace;
+  for (const MachineView& machine : view.machines) run_pace.add_sessions(machine.health);
   for (MachineIndex machine = 0; machine < view.machines.size(); ++machine) {
     const MachineHealth& health = view.machines[machine].health;
     MachineSums& sums = machines_[machine];
     sums.quorum_latency.scale_weight(decay);
     sums.flush_latency.scale_weight(decay);
+    sums.busy_share.scale_weight(decay);
+    sums.background_work.scale_weight(decay);
     if (!view.is_responsive(machine)) continue;
+    sums.busy_share.add_value(1 - health.load.idle_share);
+    add_background_work(health, machine, run_pace);
     const double core_count = std::max(health.core_count, 1U);
     double peer_share = 0;
     double group_quorum_share = get_quorum_share(health);
@@ -76,17 +87,43 @@ void LoadHistory::add_reports(const ClusterView& view, const std::vector<std::ve
     for (const SessionLoad& load : health.session_loads) work_share += get_work_share(load);
     for (const SessionLoad& load : health.session_loads) {
       if (load.remaining_share <= 0) continue;
-      add_session(subtract_delays(load, (work_share - get_work_share(load)) / core_count, peer_share), machine,
+      add_session({subtract_delays(load, (work_share - get_work_share(load)) / core_count, peer_share), machine,
+                   get_book_share(health, load.session.path)},
                   view.now, decay);
     }
   }
 }
 
-void LoadHistory::add_session(const SessionLoad& load, MachineIndex machine, Timestamp now, double decay) {
+void LoadHistory::Pace::add_sessions(const MachineHealth& health) {
+  for (const SessionLoad& load : health.session_loads) {
+    if (load.remaining_share <= 0) continue;
+    slice_time.add_value(load.total_time / load.remaining_share);
+    remaining_share.add_value(load.remaining_share);
+  }
+}
+
+// It lasts as long as the machine's sessions, or without any, as those of the run.
+void LoadHistory::add_background_work(const MachineHealth& health, MachineIndex machine, const Pace& run_pace) {
+  Pace pace;
+  pace.add_sessions(health);
+  if (pace.slice_time.weight == 0) pace = run_pace;
+  if (pace.slice_time.weight == 0) return;
+  double busy_core_count = (1 - health.load.idle_share) * health.core_count;
+  for (const SessionLoad& load : health.session_loads) {
+    const MeasuredSession session{load, machine, get_book_share(health, load.session.path)};
+    if (load.total_time > 0) busy_core_count -= session.get_core_work(machine) / load.total_time;
+  }
+  machines_[machine].background_work.add_value(busy_core_count * pace.slice_time.get_mean());
+  machines_[machine].remaining_share = pace.remaining_share.get_mean();
+}
+
+void LoadHistory::add_session(const MeasuredSession& session, Timestamp now, double decay) {
+  const SessionLoad& load = session.load;
   SessionSums& sums = sessions_[load.session];
-  if (std::exchange(sums.machine, machine) != machine) sums.members = {};
+  if (std::exchange(sums.machine, session.machine) != session.machine) sums.members = {};
   sums.report_time = now;
   sums.remaining_share = load.remaining_share;
+  sums.book_share = session.book_share;
   const auto add_value = [&](WeightedSum& sum, double value) {
     sum.scale_weight(decay);
     sum.add_value(value / load.remaining_share);
@@ -107,7 +144,7 @@ std::optional<MeasuredSession> LoadHistory::find_session(SessionAssignment sessi
   // moved.
   const double factor = load.step_count == 0 ? 1 : sums.step_count.get_mean() * sums.remaining_share / load.step_count;
   for (const auto member : kSessionLoadMembers) load.*member *= factor;
-  return MeasuredSession{load, sums.machine};
+  return MeasuredSession{load, sums.machine, sums.book_share};
 }
 
 // Returns 0 unless the machine has flushed.

@@ -78,11 +78,11 @@ class MovePlanner {
 
  private:
   template <typename Visitor>
-  void visit_targets(const PlacementModel& model, const ModeledSession& session, double source_time,
+  void visit_targets(const PlacementModel& model, const ModeledSession& session, double source_step_time,
                      const Visitor& visit) const {
     for (const MachineIndex machine : list_targets_(session.host)) {
       if (!model.get_machine(machine).accepts_session) continue;
-      if (const auto prediction = model.predict_move(session, source_time, machine))
+      if (const auto prediction = model.predict_move(session, source_step_time, machine))
         visit(Target{machine, *prediction});
     }
   }
@@ -90,7 +90,7 @@ class MovePlanner {
   // Returns the most promising targets for the slowest session, the best first.
   std::vector<Target> list_candidates(const PlacementModel& model, double max_time) const {
     std::vector<std::pair<std::pair<double, double>, Target>> ranks;
-    visit_targets(model, slowest_, source_time_, [&](const Target& target) {
+    visit_targets(model, slowest_, model_.get_machine(source_).step_time, [&](const Target& target) {
       const ModeledMachine& machine = model.get_machine(target.machine);
       const double own_time = model.predict_own_time(slowest_, target.machine);
       const auto is_light = [&](MachineIndex index) {
@@ -126,7 +126,7 @@ class MovePlanner {
     return neighbors;
   }
 
-  std::optional<Target> find_target(const PlacementModel& model, const Neighbor& neighbor, double source_time,
+  std::optional<Target> find_target(const PlacementModel& model, const Neighbor& neighbor, double source_step_time,
                                     MachineIndex home) const {
     const auto get_rank = [&](const Target& target) {
       const ModeledMachine& machine = model.get_machine(target.machine);
@@ -134,7 +134,7 @@ class MovePlanner {
                         machine.unmeasured_load / machine.core_count);
     };
     std::optional<Target> best;
-    visit_targets(model, neighbor.session, source_time, [&](const Target& target) {
+    visit_targets(model, neighbor.session, source_step_time, [&](const Target& target) {
       if (target.machine != home && (!best || get_rank(target) < get_rank(*best))) best = target;
     });
     return best;
@@ -144,7 +144,9 @@ class MovePlanner {
   void evict_neighbors(Plan& plan, MachineIndex home, double max_time) const {
     for (const Neighbor& neighbor : list_neighbors(plan.model, home)) {
       const double home_time = plan.model.get_machine(home).time;
-      const double neighbor_time = plan.model.get_machine(neighbor.machine).time;
+      const double neighbor_time = plan.model.get_machine(neighbor.machine).step_time;
+      // Further moves would only shift the CPU work to a machine that then ends later.
+      if (plan.model.get_machine(home).is_cpu_bound()) max_time = std::min(max_time, home_time);
       plan.model.remove_session(neighbor.session.get_load().session, neighbor.machine);
       const double gain = home_time - plan.model.get_machine(home).time;
       const double min_gain = settings_.min_eviction_gain * run_time_;

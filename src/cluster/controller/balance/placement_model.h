@@ -19,14 +19,20 @@ struct ModeledMachine {
   double quorum_latency = 0;
   double probe_time = 1;
   double unmeasured_load = 0;  // The planned load of its other nodes.
+  double background_work = 0;  // See LoadHistory.
+  double busy_share = 0;
   bool accepts_session = true;
   std::vector<MachineIndex> peers;
 
   // PlacementModel maintains the rest.
   std::vector<ModeledSession> sessions;  // The slowest is first.
-  double time = 0;                       // Of that one.
+  double step_time = 0;                  // Of that one, if it never waited for the feed.
+  double core_time = 0;                  // For all of its CPU work.
+  double time = 0;                       // The longer of the two.
   double work = 0;
   double round_count = 0;  // Its sessions share the rounds of the one with the most steps.
+
+  bool is_cpu_bound() const { return core_time > step_time; }
 };
 
 struct MovePrediction {
@@ -37,11 +43,11 @@ struct MovePrediction {
 
 class PlacementModel {
  public:
-  PlacementModel(const ControlSettings& settings, std::vector<ModeledMachine> machines)
-      : settings_(&settings), machines_(std::move(machines)) {}
+  PlacementModel(const ControlSettings& settings, std::vector<ModeledMachine> machines);
 
   const ModeledMachine& get_machine(MachineIndex machine) const { return machines_[machine]; }
-  // Returns false if its slowest session mostly waits for the feed, so that no move would make it end sooner.
+  // Returns false if its slowest session mostly waits for the feed while cores are idle, so that no move would make it
+  // end sooner.
   bool is_critical(MachineIndex machine) const;
 
   void add_session(const ModeledSession& session, MachineIndex machine);
@@ -51,9 +57,9 @@ class PlacementModel {
 
   // Returns its time on the machine if that and its peers had no other session.
   double predict_own_time(const ModeledSession& session, MachineIndex machine) const;
-  // Requires that `session` has been removed. source_time is what it needs if it stays. Returns nullopt if a follower
-  // would be too slow.
-  std::optional<MovePrediction> predict_move(const ModeledSession& session, double source_time,
+  // Requires that `session` has been removed. source_step_time is its machine's step_time if it stays. Returns nullopt
+  // if a follower would be too slow.
+  std::optional<MovePrediction> predict_move(const ModeledSession& session, double source_step_time,
                                              MachineIndex target) const;
 
  private:

@@ -39,7 +39,6 @@ struct LaunchSetup {
   bool has_virtual_clock = true;        // Only then can a session pause without changing its results.
   bool has_multicast_feed = false;
   ControlSettings settings;
-  bool has_predictors = false;
 
   bool can_recompute() const { return streams && streams->is_recomputable; }
   // Between a machine's periodic messages to the launcher.

@@ -65,6 +65,8 @@ struct ControlSettings {
   double min_critical_share = 0.85;
   // A session that waits longer for the feed is not what the run waits for.
   double min_active_share = 0.7;
+  // Unless its machine's cores are this busy, because the feed then waits for them.
+  double min_busy_share = 0.85;
   // Of the time that the machine needs for the whole tape. It covers the errors of the prediction.
   double min_gain = 0.05;
   // Likewise, for the move of a session that only delays the slowest one, which does not pause for it.
