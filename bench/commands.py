@@ -1,90 +1,117 @@
 #!/usr/bin/python3
-"""Times the commands that read a run or a tape, on a night that `night.py --directory` kept.
-
-Otherwise times backtest.
-"""
+"""Times the commands other than a night's `run`, and prints the median and range of three runs."""
 
 import argparse
 import json
+import os
 import shutil
 import subprocess
 import sys
-import tempfile
 import time
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from night_inputs import PROGRAM, generate_tape, write_spec
+from night_inputs import PROGRAM, generate_tape, open_work_directory, write_spec
 from night_spec import INSTRUMENT_COUNT, Strategy
 
 REPEAT_COUNT = 3
 BACKTEST_MESSAGE_COUNT = 20_000_000
+SMALL_MESSAGE_COUNT = 10_000
+NIGHT_SCALE = 0.04
+
+Arguments = Sequence[str | Path]
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--night-directory", type=Path)
-    parser.add_argument("--seed", type=int, default=int(time.time()), help="by default, a new one")
-    return parser.parse_args()
+class CommandTimer:
+    """Runs each command with each program in turn. A program's working directory holds its outputs."""
+
+    def __init__(self, programs: list[Path], directory: Path) -> None:
+        self.directories = {program.resolve(): directory / str(index) for index, program in enumerate(programs)}
+        for program_directory in self.directories.values():
+            program_directory.mkdir(exist_ok=True)
+
+    def time_command(self, label: str, arguments: Arguments, expected_status: int = 0, prefix: Arguments = ()) -> None:
+        """Deletes the directory `output` before each repetition, and skips a program that lacks the command."""
+        samples: dict[Path, list[tuple[float, float, int]]] = {
+            program: [] for program in self.directories
+            if f"\n  {arguments[0]} " in subprocess.check_output([program, "--help"], text=True)}
+        for program in [*samples] * REPEAT_COUNT:
+            shutil.rmtree(self.directories[program] / "output", ignore_errors=True)
+            start_time = time.monotonic()
+            with subprocess.Popen([*prefix, program, *arguments], cwd=self.directories[program],
+                                  stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+                _, wait_status, usage = os.wait4(process.pid, 0)
+            samples[program].append((time.monotonic() - start_time, usage.ru_utime + usage.ru_stime, usage.ru_maxrss))
+            if (status := os.waitstatus_to_exitcode(wait_status)) != expected_status:
+                sys.exit(f"{program}: {label} exited with status {status}; expected {expected_status}")
+        for program, rows in samples.items():
+            durations, cpu_times, memory_sizes = map(sorted, zip(*rows))
+            print(f"{label:<56} {durations[REPEAT_COUNT // 2]:7.3f} s ({durations[0]:.3f}-{durations[-1]:.3f}), "
+                  f"{cpu_times[REPEAT_COUNT // 2]:.2f} CPU s, {memory_sizes[-1] >> 10} MiB, {program}", flush=True)
 
 
-def time_command(label: str, command: list[str | Path], expected_status: int = 0,
-                 output_directory: Path | None = None) -> None:
-    """Deletes `output_directory` before each repetition."""
-    durations = []
-    for _ in range(REPEAT_COUNT):
-        if output_directory:
-            shutil.rmtree(output_directory, ignore_errors=True)
-        start_time = time.monotonic()
-        status = subprocess.run(command, stdout=subprocess.DEVNULL).returncode
-        durations.append(time.monotonic() - start_time)
-        if status != expected_status:
-            sys.exit(f"{label} exited with status {status}; expected {expected_status}")
-    durations.sort()
-    print(f"{label:<44}{durations[REPEAT_COUNT // 2]:8.3f} s ({durations[0]:.3f}-{durations[-1]:.3f})", flush=True)
-
-
-def time_night_commands(night_directory: Path, directory: Path, seed: int) -> None:
-    run = max(night_directory.glob("run-*"), key=lambda path: path.stat().st_mtime)
-    tape = night_directory / "day.itch"
+def time_night_commands(timer: CommandTimer, directory: Path, seed: int) -> None:
+    for program, program_directory in timer.directories.items():
+        subprocess.run([Path(__file__).with_name("night.py"), f"--scale={NIGHT_SCALE}", f"--seed={seed}",
+                        f"--program={program}", f"--directory={directory}"], check=True, stdout=subprocess.DEVNULL)
+        run = next(directory.glob("run-*")).rename(program_directory / "run")
+    tape = directory / "day.itch"
     message_count = json.loads(subprocess.check_output([PROGRAM, "tape", "info", tape, "--json"]))["message_count"]
     names_by_verdict = {row["sim_vs_live"]["verdict"]: row["name"]
                         for row in json.loads((run / "summary.json").read_text())["strategies"]}
-    sim, live = f"{run}:sim", f"{run}:live"
-    time_command(f"tape generate, {message_count:,} messages",
-                 [PROGRAM, "tape", "generate", f"--messages={message_count}", f"--seed={seed}", "--output",
-                  directory / "day.itch"])
-    time_command("tape info", [PROGRAM, "tape", "info", tape])
-    time_command("replay, busiest", [PROGRAM, "replay", live, "--strategy=busiest"])
-    time_command("diff, all strategies", [PROGRAM, "diff", sim, live], 1)
+    timer.time_command(f"tape generate, {message_count:,} messages",
+                       ["tape", "generate", f"--messages={message_count}", f"--seed={seed}", "--output=day.itch"])
+    timer.time_command("tape info", ["tape", "info", tape])
+    timer.time_command("diff, all strategies", ["diff", "run:sim", "run:live"], 1)
     for verdict in ("strategy", "environment"):
-        time_command(f"diff, one {verdict} verdict",
-                     [PROGRAM, "diff", sim, live, "--strategy", names_by_verdict[verdict]], 1)
-    for options in ("--stream=feed --format=raw", "--stream=reports --format=jsonl",
-                    "--stream=inputs --format=csv --strategy=busiest"):
-        time_command(f"export {options}", [PROGRAM, "export", live, *options.split()])
-    time_command("verify", [PROGRAM, "verify", run])
+        timer.time_command(f"diff, one {verdict} verdict",
+                           ["diff", "run:sim", "run:live", "--strategy", names_by_verdict[verdict]], 1)
+    for command in ("replay run:live --strategy=busiest", "export run:live --stream=feed --format=raw",
+                    "export run:live --stream=reports --format=jsonl",
+                    "export run:live --stream=inputs --format=csv --strategy=busiest",
+                    "bundle run --strategy=busiest --output=output/busiest.bundle", "verify run", "status run",
+                    "portfolio run:live", "profile run"):
+        timer.time_command(command, command.split())
 
 
-def time_backtests(directory: Path, seed: int) -> None:
-    output_directory = directory / "backtest"
+def time_backtests(timer: CommandTimer, directory: Path, seed: int) -> None:
     cases: list[tuple[int, list[str] | str]] = [(1, "all"), (INSTRUMENT_COUNT, ["S0001"]), (INSTRUMENT_COUNT, "all")]
     for instrument_count, symbols in cases:
         tape = generate_tape(directory / "day.itch", BACKTEST_MESSAGE_COUNT, seed, instrument_count=instrument_count)
         spec = write_spec(tape, seed, [], [Strategy("quoter", "market_maker", symbols, {})])
-        time_command(f"backtest, {symbols} of {instrument_count} instruments",
-                     ["taskset", "--cpu-list", "0", PROGRAM, "backtest", spec, "--output", output_directory],
-                     output_directory=output_directory)
-        counters = json.loads((output_directory / "summary.json").read_text())["counters"]
-        print(f"  {BACKTEST_MESSAGE_COUNT:,} tape messages, {counters['order_messages']:,} order messages")
+        for cores, prefix in (("one core", ["taskset", "--cpu-list", "0"]), ("all cores", [])):
+            timer.time_command(f"backtest, {symbols} of {instrument_count} instruments, {cores}",
+                               ["backtest", spec, "--output=output"], prefix=prefix)
+
+
+def time_small_runs(timer: CommandTimer, directory: Path, seed: int) -> None:
+    tape = generate_tape(directory / "day.itch", SMALL_MESSAGE_COUNT, seed, instrument_count=10)
+    script = Path(__file__).resolve().parents[1] / "examples" / "starter" / "quoter.py"
+    for language, strategy_type in (("C++", "market_maker"), ("Python", str(script))):
+        spec = write_spec(tape, seed, [], [Strategy("quoter", strategy_type, ["S0001"], {})])
+        for command in ("backtest", "run"):
+            timer.time_command(f"{command}, {SMALL_MESSAGE_COUNT:,} messages, {language}",
+                               [command, spec, "--output=output"])
+
+
+GROUPS: dict[str, Callable[[CommandTimer, Path, int], None]] = {
+    "small": time_small_runs, "backtest": time_backtests, "night": time_night_commands}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--group", action="append", choices=GROUPS, help="may be repeated; by default, all")
+    parser.add_argument("--program", action="append", type=Path, default=[PROGRAM],
+                        help="another build of lomond, which alternates with this one; may be repeated")
+    parser.add_argument("--seed", type=int, default=int(time.time()), help="by default, a new one")
+    return parser.parse_args()
 
 
 def main() -> None:
     arguments = parse_arguments()
-    with tempfile.TemporaryDirectory(dir=PROGRAM.parent) as directory:
-        if arguments.night_directory:
-            time_night_commands(arguments.night_directory, Path(directory), arguments.seed)
-        else:
-            time_backtests(Path(directory), arguments.seed)
+    for group in arguments.group or GROUPS:
+        with open_work_directory() as directory:
+            GROUPS[group](CommandTimer(arguments.program, directory), directory, arguments.seed)
 
 
 if __name__ == "__main__":

@@ -60,6 +60,8 @@ class Replica {
   // Must be called kReplicaTickPeriod after is_tick_needed becomes true.
   void handle_tick();
   bool is_tick_needed() const;
+  // Sends the peers the reports that would wait for kGossipPeriodTicks, with the current batch.
+  void report_progress();
 
   bool is_serving() const { return is_serving_; }
   const Incarnations& get_incarnations() const { return incarnations_; }

@@ -113,6 +113,12 @@ void Replica::send_due_gossip() {
   if (!due_streams.empty()) send_gossip(due_streams);
 }
 
+void Replica::report_progress() {
+  for (Stream& stream : streams_) {
+    if (stream.is_unreported) mark_changed(stream, true);
+  }
+}
+
 void Replica::send_gossip(const std::vector<std::size_t>& stream_indices) {
   Reply reply = GossipReply{incarnations_, 0, false};
   auto& gossip = std::get<GossipReply>(reply);

@@ -38,6 +38,10 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
 
   bool is_synchronized() const { return is_serving() && replica_->is_synchronized(); }
 
+  void report_progress() {
+    if (is_serving()) deliver_event(&Replica::report_progress);
+  }
+
   Incarnations get_incarnations() const { return replica_.value().get_incarnations(); }
 
   void shut_down() {
@@ -160,6 +164,8 @@ ReplicaServer::~ReplicaServer() = default;
 bool ReplicaServer::is_serving() const { return implementation_->is_serving(); }
 
 bool ReplicaServer::is_synchronized() const { return implementation_->is_synchronized(); }
+
+void ReplicaServer::report_progress() { implementation_->report_progress(); }
 
 Incarnations ReplicaServer::get_incarnations() const { return implementation_->get_incarnations(); }
 

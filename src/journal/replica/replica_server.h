@@ -39,6 +39,8 @@ class ReplicaServer {
   // False while this replica or a connected peer lacks records that the other has. Waiting for it before shut_down
   // leaves three complete copies.
   bool is_synchronized() const;
+  // Lets the peers compare their logs with this one's at once, instead of after the period of its reports.
+  void report_progress();
   // The latest of each replica that this one knows. Requires is_serving.
   std::array<std::uint64_t, 3> get_incarnations() const;
   // Moves every record to the segments and deletes the write-ahead log. Later requests are ignored.

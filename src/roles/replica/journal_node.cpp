@@ -93,6 +93,7 @@ void run_journal_node(NodeContext& context) {
   // A replica that lags by a few records gets a second to copy them, so that a finished run has three full copies.
   int remaining_poll_count = 200;
   Timer shutdown_poll(loop, [&] {
+    server.report_progress();
     if (!server.is_synchronized() && --remaining_poll_count > 0) return;
     const auto incarnations = server.is_serving() ? std::optional(server.get_incarnations()) : std::nullopt;
     server.shut_down();

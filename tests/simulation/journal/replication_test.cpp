@@ -110,6 +110,21 @@ TEST(ScenarioTest, DeliversNothingBeforeSecondFlush) {
   EXPECT_TRUE(scenario.replicas[1].is_synchronized());
 }
 
+TEST(ScenarioTest, ReportsProgressOnRequestBeforeTheGossipPeriod) {
+  Scenario scenario;
+  scenario.simulator.run_for(kSecond);
+  scenario.writer.append_random_record();
+  ASSERT_TRUE(scenario.wait_for_commit());
+  scenario.simulator.run_for(100 * kMillisecond);
+  const auto count_synchronized = [&] {
+    return std::ranges::count_if(scenario.replicas, &ReplicaNode::is_synchronized);
+  };
+  EXPECT_EQ(count_synchronized(), 0);
+  for (ReplicaNode& replica : scenario.replicas) replica.report_progress();
+  scenario.simulator.run_for(20 * kMillisecond);
+  EXPECT_EQ(count_synchronized(), kReplicaCount);
+}
+
 TEST(ScenarioTest, EarlierAssignmentNeverFencesALaterOne) {
   Scenario scenario;
   CheckedWriter successor(scenario.clients[1], scenario.oracle, get_first_epoch_number(8));

@@ -114,6 +114,9 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
   void shut_down();
   bool is_serving() const { return replica_ && replica_->is_serving(); }
   bool is_synchronized() const { return is_serving() && replica_->is_synchronized(); }
+  void report_progress() {
+    deliver_event([this] { replica_->report_progress(); });
+  }
 
   std::shared_ptr<SimulatedDisk> disk;
   StorageLimits limits{.block_size = 200,
