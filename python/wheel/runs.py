@@ -37,6 +37,16 @@ def _format_toml(value: object) -> str:
     return json.dumps(getattr(value, "item", lambda: value)(), ensure_ascii=False, allow_nan=False)
 
 
+def _parse_data_frame(json_lines: bytes, batch_size: int = 1 << 20) -> Any:
+    """Converts about `batch_size` bytes at a time, because a row as a dictionary takes ten times the memory."""
+    pandas = importlib.import_module("pandas")
+    content = io.BytesIO(json_lines)
+    frames = [pandas.DataFrame(json.loads(b"[" + b",".join(lines) + b"]"))
+              for lines in iter(lambda: content.readlines(batch_size), [])]
+    # A column of numbers has the type `object` in a batch that has only its nulls.
+    return pandas.concat(frames or [pandas.DataFrame()], ignore_index=True).infer_objects()
+
+
 class Run:
     """The output directory of a run or backtest."""
 
@@ -50,9 +60,8 @@ class Run:
     def read_stream(self, stream: str, path: str = "sim", strategy: str | None = None) -> Any:
         """Returns feed, reports, inputs or outputs as a pandas data frame, with the columns of `lomond export`."""
         selection = [] if strategy is None else ["--strategy", strategy]
-        content = _run_program("export", f"{self.directory}:{path}", "--stream", stream, "--format", "jsonl",
-                               *selection)
-        return importlib.import_module("pandas").DataFrame([json.loads(line) for line in io.BytesIO(content)])
+        return _parse_data_frame(
+            _run_program("export", f"{self.directory}:{path}", "--stream", stream, "--format", "jsonl", *selection))
 
 
 def run_backtest(strategy: StrPath | type, tape: StrPath, output_directory: StrPath | None = None,
