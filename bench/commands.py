@@ -45,7 +45,7 @@ class CommandTimer:
             if (status := os.waitstatus_to_exitcode(wait_status)) != expected_status:
                 sys.exit(f"{program}: {label} exited with status {status}; expected {expected_status}")
         for program, rows in samples.items():
-            durations, cpu_times, memory_sizes = map(sorted, zip(*rows))
+            durations, cpu_times, memory_sizes = (sorted(column) for column in zip(*rows))
             print(f"{label:<56} {durations[REPEAT_COUNT // 2]:7.3f} s ({durations[0]:.3f}-{durations[-1]:.3f}), "
                   f"{cpu_times[REPEAT_COUNT // 2]:.2f} CPU s, {memory_sizes[-1] >> 10} MiB, {program}", flush=True)
 
@@ -79,9 +79,9 @@ def time_backtests(timer: CommandTimer, directory: Path, seed: int) -> None:
     for instrument_count, symbols in cases:
         tape = generate_tape(directory / "day.itch", BACKTEST_MESSAGE_COUNT, seed, instrument_count=instrument_count)
         spec = write_spec(tape, seed, [], [Strategy("quoter", "market_maker", symbols, {})])
-        for cores, prefix in (("one core", ["taskset", "--cpu-list", "0"]), ("all cores", [])):
+        for cores, prefix in (("one core", "taskset --cpu-list 0"), ("all cores", "")):
             timer.time_command(f"backtest, {symbols} of {instrument_count} instruments, {cores}",
-                               ["backtest", spec, "--output=output"], prefix=prefix)
+                               ["backtest", spec, "--output=output"], prefix=prefix.split())
 
 
 def time_small_runs(timer: CommandTimer, directory: Path, seed: int) -> None:
