@@ -35,7 +35,7 @@ lomond_add_module(cluster/agent lomond_telemetry)
 lomond_add_module(run_store lomond_agent)
 lomond_add_module(cluster/launcher lomond_run_store)
 lomond_add_module(roles lomond_launcher)
-lomond_add_module(sweep lomond_telemetry lomond_parity)
+lomond_add_module(sweep lomond_launcher lomond_parity)
 # What tests/*/cluster/ links.
 add_library(lomond_cluster_with_bugs ALIAS lomond_launcher_with_bugs)
 # These configure or instantiate a library, which must precede any other use of its headers.

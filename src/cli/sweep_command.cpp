@@ -2,7 +2,7 @@
 #include "base/cgroup_limits.h"
 #include "cli/exit_status.h"
 #include "cli/finished_run.h"
-#include "cluster/agent/remote_machine.h"
+#include "cli/spec_arguments.h"
 #include "spec/run_archive.h"
 #include "spec/run_lock.h"
 #include "sweep/sweep_results.h"
@@ -51,13 +51,11 @@ void divide_cluster(const Path& cluster_file, const RunSpec& spec, std::span<con
   const std::size_t run_count = std::ranges::count(runs, false, &PlannedRun::is_finished);
   // A finished sweep needs no machines.
   if (run_count == 0) return;
-  ClusterFile cluster = load_cluster_file(cluster_file);
-  fetch_core_counts(cluster, {spec.cluster.failure_timeout}, false);
-  MachinePool pool(std::move(cluster.machines), spec.strategies, run_count, options.job_count);
-  if (pool.get_part_count() == 1) return;
-  options.job_count = pool.get_part_count();
+  DividedCluster cluster(cluster_file, spec, run_count, options.job_count);
+  if (cluster.get_part_count() == 1) return;
+  options.job_count = cluster.get_part_count();
   options.needs_idle_cores = false;
-  options.pool = std::move(pool);
+  options.divided_cluster.emplace(std::move(cluster));
 }
 
 ExitStatus run_sweep_command(const Arguments& arguments) {
@@ -73,7 +71,7 @@ ExitStatus run_sweep_command(const Arguments& arguments) {
                        arguments.get_integer("--jobs", 1, kMaxJobCount).value_or(choose_job_count(arguments, spec)),
                        !arguments.has_option("--jobs")};
   for (PlannedRun& run : runs) run.is_finished = is_run_finished(options.directory / run.get_directory());
-  if (arguments.has_option("--cluster")) divide_cluster(arguments.get_text("--cluster"), spec, runs, options);
+  if (arguments.has_option("--cluster")) divide_cluster(get_cluster_file(arguments), spec, runs, options);
   for (const std::string& name : arguments.values.at("--strategy"))
     options.run_arguments.insert(options.run_arguments.end(), {"--strategy", name});
   const FileDescriptor lock = claim_sweep_directory(options.directory, spec);

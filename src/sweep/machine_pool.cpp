@@ -14,6 +14,8 @@ constexpr std::size_t kMinMachinesPerRun = 4;
 constexpr std::size_t kMaxStrategiesPerMachine = 50;
 constexpr std::size_t kCoresPerRun = 8;
 
+bool can_run_strategies(const MachineSpec& machine) { return !machine.is_standby() && machine.has_role(Role::kHost); }
+
 std::size_t count_required_machines(std::span<const StrategySpec> strategies) {
   const std::size_t python_count = std::ranges::count(
       strategies, StrategyKind::kPython, [](const StrategySpec& strategy) { return strategy.sim.strategy.kind; });
@@ -28,7 +30,7 @@ MachinePool::MachinePool(std::vector<MachineSpec> machines, std::span<const Stra
     : machines_(std::move(machines)) {
   std::size_t capacity = 0;
   for (const MachineSpec& machine : machines_) {
-    if (machine.is_standby() || !machine.has_role(Role::kHost)) continue;
+    if (!can_run_strategies(machine)) continue;
     const std::size_t count = std::max<std::size_t>(machine.core_count / kCoresPerRun, 1);
     free_counts_[machine.name] = static_cast<std::ptrdiff_t>(count);
     capacity += count;
@@ -82,6 +84,19 @@ std::vector<std::string> MachinePool::take_machines(std::size_t waiting_count,
   return names;
 }
 
+bool MachinePool::has_unused_machine() const {
+  return std::ranges::any_of(free_counts_, [](const auto& entry) { return entry.second > 0; });
+}
+
+std::optional<std::string> MachinePool::take_further_machine(std::span<const std::string> names) {
+  for (auto& [name, free_count] : free_counts_) {
+    if (free_count <= 0 || std::ranges::count(names, name) > 0) continue;
+    --free_count;
+    return name;
+  }
+  return std::nullopt;
+}
+
 std::vector<std::string> MachinePool::list_machines() const {
   const auto names = std::views::keys(free_counts_);
   return {names.begin(), names.end()};
@@ -90,6 +105,20 @@ std::vector<std::string> MachinePool::list_machines() const {
 void MachinePool::release_machines(std::span<const std::string> names) {
   for (const std::string& name : names) ++free_counts_.at(name);
   --taken_part_count_;
+}
+
+void MachinePool::update_machines(std::vector<MachineSpec> machines) {
+  std::map<std::string, std::ptrdiff_t> free_counts;
+  for (MachineSpec& machine : machines) {
+    if (const auto known = std::ranges::find(machines_, machine.name, &MachineSpec::name); known != machines_.end()) {
+      machine.core_count = known->core_count;
+      machine.is_absent = known->is_absent;
+    }
+    if (!can_run_strategies(machine)) continue;
+    free_counts[machine.name] = free_counts_.contains(machine.name) ? free_counts_.at(machine.name) : 1;
+  }
+  machines_ = std::move(machines);
+  free_counts_ = std::move(free_counts);
 }
 
 }  // namespace lomond

@@ -21,9 +21,14 @@ class MachinePool {
   // Returns the names of an equal share of the unused machines, for one of waiting_count runs. Requires that fewer than
   // get_part_count() runs hold machines. A resumed run gets replica_machines, which have its journal.
   std::vector<std::string> take_machines(std::size_t waiting_count, std::span<const std::string> replica_machines);
+  bool has_unused_machine() const;
+  // Takes a further machine for a run that holds `names`, if one is unused.
+  std::optional<std::string> take_further_machine(std::span<const std::string> names);
   // Those that can run strategies and have answered.
   std::vector<std::string> list_machines() const;
   void release_machines(std::span<const std::string> names);
+  // Applies an edit of the cluster file. A new machine serves one run.
+  void update_machines(std::vector<MachineSpec> machines);
 
  private:
   std::vector<std::string> select_unused_machines(std::size_t waiting_count) const;

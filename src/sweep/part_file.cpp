@@ -31,28 +31,37 @@ std::string format_machine(const MachineSpec& machine) {
 
 bool is_host_machine(const MachineSpec& machine) { return !machine.is_spare && machine.has_role(Role::kHost); }
 
-void add_other_machines(std::vector<std::string> candidates, std::uint64_t seed, std::set<std::string>& names) {
+void add_other_machines(std::vector<std::string> candidates, std::size_t count, std::uint64_t seed,
+                        std::set<std::string>& names) {
   std::erase_if(candidates, [&](const std::string& name) { return names.contains(name); });
   std::ranges::sort(candidates, {}, [seed](const std::string& name) { return hash_bytes(to_bytes(name), seed); });
-  candidates.resize(std::min(candidates.size(), names.size()));
+  candidates.resize(std::min(candidates.size(), count));
   names.insert(candidates.begin(), candidates.end());
 }
 
 }  // namespace
 
-void write_part_file(const Path& part_file, const Path& cluster_file, std::set<std::string> names,
+WholeCluster load_whole_cluster(const Path& cluster_file) {
+  return {load_cluster_file(cluster_file),
+          std::filesystem::absolute(TomlValue::load_file(cluster_file).get_value("secret_file").get_path())};
+}
+
+void write_part_file(const Path& part_file, const WholeCluster& whole, std::set<std::string> names,
                      std::vector<std::string> candidates) {
-  const ClusterFile cluster = load_cluster_file(cluster_file);
+  const ClusterFile& cluster = whole.cluster;
+  std::size_t other_count = names.size();
   if (std::filesystem::exists(part_file)) {
+    other_count = 0;
     const TomlValue earlier = TomlValue::load_file(part_file);
-    for (const TomlValue& entry : earlier.get_value("machine").get_elements())
-      names.insert(entry.get_value("name").get_string());
-  } else {
-    add_other_machines(std::move(candidates), hash_bytes(to_bytes(part_file.native())), names);
+    for (const TomlValue& entry : earlier.get_value("machine").get_elements()) {
+      const std::string name = entry.get_value("name").get_string();
+      names.insert(name);
+      if (std::ranges::count(cluster.machines, name, &MachineSpec::name) == 0) ++other_count;
+    }
   }
-  const Path secret_file = TomlValue::load_file(cluster_file).get_value("secret_file").get_path();
+  add_other_machines(std::move(candidates), other_count, hash_bytes(to_bytes(part_file.native())), names);
   std::string text = fmt::format("secret_file = {}\nfeed = \"{}\"\nmulticast_ttl = {}\n",
-                                 quote_toml_string(std::filesystem::absolute(secret_file).native()),
+                                 quote_toml_string(whole.secret_file.native()),
                                  cluster.is_unicast ? "unicast" : "multicast", cluster.multicast_ttl);
   // If not all machines have the role, only these may have the tape.
   const auto is_sequencer = [](const MachineSpec& machine) { return machine.has_role(Role::kSequencer); };

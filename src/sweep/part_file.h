@@ -8,9 +8,19 @@
 
 namespace lomond {
 
-// Writes a copy of cluster_file to part_file. Of the machines that can run strategies, it has `names`, and those that
-// part_file has already. A new file gets as many of `candidates` instead, as replacements and targets for moves.
-void write_part_file(const Path& part_file, const Path& cluster_file, std::set<std::string> names,
+// One valid version of the sweep's cluster file.
+struct WholeCluster {
+  ClusterFile cluster;
+  Path secret_file;
+};
+
+// Throws InputError as load_cluster_file does.
+WholeCluster load_whole_cluster(const Path& cluster_file);
+
+// Writes a copy of `whole` to part_file. Of the machines that can run strategies, it has `names`, and those that
+// part_file has already. Machines of `candidates` are the replacements and targets for moves: a new file gets as many
+// as it has `names`, and an existing one gets one for each of its machines that has left the cluster.
+void write_part_file(const Path& part_file, const WholeCluster& whole, std::set<std::string> names,
                      std::vector<std::string> candidates);
 
 }  // namespace lomond

@@ -6,10 +6,8 @@
 
 #include "base/diagnostic.h"
 #include "base/text/text.h"
-#include "cluster/placement/placement.h"
 #include "io/process.h"
 #include "spec/run_archive.h"
-#include "sweep/part_file.h"
 #include "telemetry/run_profile.h"
 #include "telemetry/run_status.h"
 
@@ -65,7 +63,11 @@ class SweepRunner {
   }
 
   std::vector<RunReport> run_to_end() {
-    Timer admission_timer(loop_, [this] { start_runs(); });
+    Timer admission_timer(loop_, [this] {
+      start_runs();
+      if (options_.divided_cluster && !is_stopping_)
+        options_.divided_cluster->update_parts(count_unfinished_waiting_runs());
+    });
     admission_timer.schedule_periodic(kAdmissionInterval);
     Timer progress_timer(loop_, [this] { print_progress(); });
     progress_timer.schedule_periodic(kProgressInterval);
@@ -109,15 +111,7 @@ class SweepRunner {
     return std::ranges::count_if(waiting_runs_, [this](std::size_t index) { return !runs_[index].is_finished; });
   }
 
-  Path prepare_cluster_file(std::size_t index) const {
-    const std::vector<std::string>& machines = children_.at(index).machines;
-    if (machines.empty()) return options_.cluster_file;
-    std::set<std::string> names(machines.begin(), machines.end());
-    for (const std::string& name : read_replica_machine_names(get_directory(index))) names.insert(name);
-    Path part_file = get_directory(index).concat(".cluster.toml");
-    write_part_file(part_file, options_.cluster_file, std::move(names), options_.pool->list_machines());
-    return part_file;
-  }
+  bool needs_part(std::size_t index) const { return options_.divided_cluster && !runs_[index].is_finished; }
 
   void start_run(std::size_t index) {
     const PlannedRun& run = runs_[index];
@@ -127,13 +121,13 @@ class SweepRunner {
                                        run.feed_run_index ? get_directory(*run.feed_run_index) : run.tape});
     Child& child = children_[index];
     child.copies_running_feed = run.feed_run_index && children_.contains(*run.feed_run_index);
-    if (options_.pool && !run.is_finished) {
-      child.machines = options_.pool->take_machines(1 + count_unfinished_waiting_runs(),
-                                                    read_replica_machine_names(get_directory(index)));
-    }
     std::filesystem::create_directories(get_directory(index).parent_path());
-    if (!options_.cluster_file.empty()) arguments.insert(arguments.end(), {"--cluster", prepare_cluster_file(index)});
-    for (const std::string& name : child.machines) arguments.insert(arguments.end(), {"--start-on", name});
+    if (needs_part(index)) {
+      std::ranges::copy(options_.divided_cluster->add_run(get_directory(index), 1 + count_unfinished_waiting_runs()),
+                        std::back_inserter(arguments));
+    } else if (!options_.cluster_file.empty()) {
+      arguments.insert(arguments.end(), {"--cluster", options_.cluster_file});
+    }
     const FileDescriptor log = open_file(get_log_path(index), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
     child.process.emplace(
         loop_, ChildOptions{.arguments = std::move(arguments), .log_descriptor = log.get(), .is_group_leader = true},
@@ -144,7 +138,7 @@ class SweepRunner {
     const bool has_status = WIFEXITED(wait_status) && WEXITSTATUS(wait_status) < std::ssize(kStatusNames);
     const int status = has_status ? WEXITSTATUS(wait_status) : 3;
     const Child& child = children_.at(index);
-    if (!child.machines.empty()) options_.pool->release_machines(child.machines);
+    if (needs_part(index)) options_.divided_cluster->remove_run(get_directory(index), status < kInvalidInputStatus);
     // A running journal can lose a part of its feed, which its run then computes again.
     if (status >= kInvalidInputStatus && child.copies_running_feed && !is_stopping_ &&
         !has_failed(*runs_[index].feed_run_index)) {
@@ -200,8 +194,7 @@ class SweepRunner {
   struct Child {
     std::optional<ChildProcess> process;
     Timestamp start_time = get_monotonic_time();
-    std::vector<std::string> machines;  // From the pool.
-    bool has_feed = false;              // Other runs can copy it.
+    bool has_feed = false;  // Other runs can copy it.
     bool copies_running_feed = false;
   };
 

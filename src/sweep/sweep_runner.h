@@ -1,7 +1,7 @@
 // Runs the planned runs of a sweep as child commands, several at a time.
 #pragma once
 
-#include "sweep/machine_pool.h"
+#include "sweep/divided_cluster.h"
 #include "sweep/sweep_plan.h"
 
 namespace lomond {
@@ -21,9 +21,9 @@ struct SweepOptions {
   Path directory;
   std::vector<std::string> run_arguments;  // Of `lomond run`, without the tape, seed, cluster and output directory.
   std::size_t job_count = 1;
-  bool needs_idle_cores = true;     // Whether a further run waits for them.
-  Path cluster_file;                // Empty for local runs.
-  std::optional<MachinePool> pool;  // Without one, each run uses all machines.
+  bool needs_idle_cores = true;                   // Whether a further run waits for them.
+  Path cluster_file;                              // Empty for local runs.
+  std::optional<DividedCluster> divided_cluster;  // Without it, each run uses all machines.
 };
 
 // Returns a report for each run. SIGINT and SIGTERM stop the runs in an orderly way. Call it before starting threads.

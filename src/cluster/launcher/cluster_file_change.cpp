@@ -49,18 +49,23 @@ void check_cluster_has_run(const RunArchive& archive, const Path& cluster_file, 
       stored_path, cluster_file.string());
 }
 
-void update_cluster_file_path(const RunArchive& archive, const Path& cluster_file) try {
+void store_cluster_file_path(const RunArchive& archive, const Path& cluster_file) {
   RunRecord record = archive.get_record();
-  if (!archive.is_journal_remote() || is_stored_cluster_file(archive, cluster_file) ||
-      leads_to_run_files(archive, record.cluster_file, kQueryTimeout) ||
-      !leads_to_run_files(archive, cluster_file, record.spec.cluster.failure_timeout))
-    return;
   record.cluster_file = std::filesystem::absolute(cluster_file);
   const Path path = archive.get_directory() / kRunRecordFile;
   const auto start_time = std::filesystem::last_write_time(path);
   replace_file_durably(path, to_text(encode_run_record(record)));
   std::filesystem::last_write_time(path, start_time);
   update_remote_run(archive.get_directory(), RemoteRun::from_record(record));
+}
+
+void update_cluster_file_path(const RunArchive& archive, const Path& cluster_file) try {
+  const RunRecord& record = archive.get_record();
+  if (!archive.is_journal_remote() || is_stored_cluster_file(archive, cluster_file) ||
+      leads_to_run_files(archive, record.cluster_file, kQueryTimeout) ||
+      !leads_to_run_files(archive, cluster_file, record.spec.cluster.failure_timeout))
+    return;
+  store_cluster_file_path(archive, cluster_file);
 } catch (const std::exception& error) {
   print_diagnostic("warning: cannot store the path {}: {}\n", cluster_file.string(), error.what());
 }

@@ -10,8 +10,10 @@ namespace lomond {
 void check_cluster_has_run(const RunArchive& archive, const Path& cluster_file, const ClusterFile& cluster,
                            Duration timeout);
 
-// For a finished run, whose lock the caller holds. Stores cluster_file if it leads to the run's files and the stored
-// path does not. The run keeps its age. A failure only causes a warning.
+// For a finished run, whose lock the caller holds. The run keeps its age.
+void store_cluster_file_path(const RunArchive& archive, const Path& cluster_file);
+// The same, but only if cluster_file leads to the run's files and the stored path does not. A failure only causes a
+// warning.
 void update_cluster_file_path(const RunArchive& archive, const Path& cluster_file);
 
 }  // namespace lomond

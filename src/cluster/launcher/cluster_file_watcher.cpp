@@ -14,18 +14,21 @@ std::string read_file_or_nothing(const Path& path) try { return read_file(path);
 
 }  // namespace
 
-ClusterFileWatcher::ClusterFileWatcher(Path path) : path_(std::move(path)), content_(read_file_or_nothing(path_)) {}
+bool EditDetector::poll_edit(Duration settle_time) {
+  if (std::string content = read_file_or_nothing(path_); content != content_) {
+    content_ = std::move(content);
+    edit_time_ = get_monotonic_time();
+    return false;
+  }
+  if (!edit_time_ || get_monotonic_time() - *edit_time_ < settle_time) return false;
+  edit_time_.reset();
+  return true;
+}
 
 std::optional<MembershipChange> ClusterFileWatcher::poll_change(const LaunchPlan& plan,
                                                                 const Configuration& configuration) {
   const std::vector<MachineSpec>& launch_machines = plan.setup.machines;
-  if (std::string content = read_file_or_nothing(path_); content != content_) {
-    content_ = std::move(content);
-    edit_time_ = get_monotonic_time();
-  } else if (edit_time_ && get_monotonic_time() - *edit_time_ >= plan.setup.settings.cluster_file_settle_time) {
-    edit_time_.reset();
-    load_edit(launch_machines);
-  }
+  if (detector_.poll_edit(plan.setup.settings.cluster_file_settle_time)) load_edit(launch_machines);
   if (!machines_) return std::nullopt;
 
   MembershipChange change{plan.number, configuration.membership_change_count};
@@ -46,7 +49,7 @@ void ClusterFileWatcher::load_edit(const std::vector<MachineSpec>& launch_machin
   const bool has_shared_addresses =
       std::ranges::any_of(launch_machines, [](const MachineSpec& spec) { return spec.shared_address.has_value(); });
   std::vector<AddedMachine> machines;
-  for (const MachineSpec& spec : load_cluster_file(path_).machines) {
+  for (const MachineSpec& spec : load_cluster_file(detector_.get_path()).machines) {
     AddedMachine& machine = machines.emplace_back(AddedMachine{spec});
     const auto known = std::ranges::find(launch_machines, spec.name, &MachineSpec::name);
     if (known == launch_machines.end()) {

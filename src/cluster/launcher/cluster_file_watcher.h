@@ -5,9 +5,24 @@
 
 namespace lomond {
 
+class EditDetector {
+ public:
+  explicit EditDetector(Path path) : path_(std::move(path)) {}
+
+  // Call it periodically. Returns true once for each edit, when the file has not changed for settle_time. The first
+  // content counts as an edit, because the caller may have read an earlier one.
+  bool poll_edit(Duration settle_time);
+  const Path& get_path() const { return path_; }
+
+ private:
+  const Path path_;
+  std::string content_;
+  std::optional<Timestamp> edit_time_;  // Of content_, until it is reported.
+};
+
 class ClusterFileWatcher {
  public:
-  explicit ClusterFileWatcher(Path path);
+  explicit ClusterFileWatcher(Path path) : detector_(std::move(path)) {}
 
   // Call it periodically. An edit counts once the file is valid and has not changed for cluster_file_settle_time.
   // Returns nullopt if the configuration has the file's machines.
@@ -16,9 +31,7 @@ class ClusterFileWatcher {
  private:
   void load_edit(const std::vector<MachineSpec>& launch_machines);
 
-  const Path path_;
-  std::string content_;
-  std::optional<Timestamp> edit_time_;                 // Of content_, until it is loaded.
+  EditDetector detector_;
   std::optional<std::vector<AddedMachine>> machines_;  // Of the last valid edit. Only new ones have their agent.
 };
 

@@ -38,6 +38,11 @@ name = "machine9"
 address = "192.0.2.9"
 roles = ["sequencer", "coordinator"]
 """
+ADDED_MACHINE = """[[machine]]
+name = "machine10"
+address = "192.0.2.10"
+roles = ["journal", "engine", "gateway", "host"]
+"""
 
 
 @pytest.fixture(scope="module")
@@ -178,26 +183,63 @@ def list_host_machines(run):
     return {node["machine"] for node in read_status(run)["nodes"] if node["role"] in ("host", "journal")}
 
 
-def test_runs_divide_a_cluster_and_equal_local_runs(tmp_path, network, tapes):
+def write_held_quoters(directory):
+    """Returns the text of a spec whose runs do not end while the file `hold` exists."""
+    (directory / "hold").touch()
+    return (NOISY_ENVIRONMENT + QUOTERS.replace('["20us", "5ms"]', json.dumps([f"{delay}us" for delay in range(1, 9)]))
+            + write_strategies(directory, {"held": HELD_AT_START.format(str(directory / "hold"))}))
+
+
+def wait_for_start(runs):
+    wait_until(lambda: all((run / "status.bin").exists() and "startup_ms" in read_status(run)["counters"]
+                           for run in runs))
+
+
+# The second run starts while the first is held.
+@pytest.mark.parametrize("day_count, seed_count", [(2, 1), (1, 2)])
+def test_runs_divide_a_cluster_and_equal_local_runs(tmp_path, network, tapes, day_count, seed_count):
     network.start_machines(9, MACHINES)
-    text = NOISY_ENVIRONMENT + QUOTERS.replace('["20us", "5ms"]', json.dumps([f"{delay}us" for delay in range(1, 9)]))
-    text += write_strategies(tmp_path, {"held": HELD_AT_START.format(str(tmp_path / "hold"))})
-    (tmp_path / "hold").touch()
-    runs = [tmp_path / "sweep/runs/_b_tuesday.itch" / name for name in ("seed-0", "seed-1")]
-    # The second seed starts while the first is held.
-    with start_program(*write_sweep_spec(tmp_path, text), "--tapes", tapes[1], "--seeds", 2, "--cluster",
-                       network.cluster_file) as sweep:
+    text = write_held_quoters(tmp_path)
+    runs = [tmp_path / "sweep/runs" / name / f"seed-{seed}"
+            for name in ("monday.itch", "_b_tuesday.itch")[-day_count:] for seed in range(seed_count)]
+    with start_program(*write_sweep_spec(tmp_path, text), "--tapes", *tapes[-day_count:], "--seeds", seed_count,
+                       "--cluster", network.cluster_file) as sweep:
         try:
-            wait_until(lambda: all((run / "status.bin").exists() and "startup_ms" in read_status(run)["counters"]
-                                   for run in runs))
+            wait_for_start(runs)
             first_machines, second_machines = map(list_host_machines, runs)
         finally:
             (tmp_path / "hold").unlink()
         finish_program(sweep)
     assert (len(first_machines), len(second_machines), first_machines & second_machines) == (4, 4, set())
-    assert digest_exports(runs[1]) == digest_exports(run_spec(tmp_path, tapes[1], text, "--seed", 1))
-    assert read_summary(runs[1])["run"]["tape"] == "seed-0"
-    assert len({(run / "tape-profile.bin").read_bytes() for run in runs}) == 1
+    assert digest_exports(runs[1]) == digest_exports(run_spec(tmp_path, tapes[1], text, "--seed", seed_count - 1))
+    if seed_count > 1:
+        assert read_summary(runs[1])["run"]["tape"] == "seed-0"
+        assert len({(run / "tape-profile.bin").read_bytes() for run in runs}) == 1
+
+
+def test_edit_of_the_cluster_file_reaches_the_running_runs(tmp_path, network, tapes):
+    network.start_machines(9, MACHINES)
+    text = write_held_quoters(tmp_path)
+    runs = [tmp_path / "sweep/runs" / name / "seed-0" for name in ("monday.itch", "_b_tuesday.itch")]
+
+    def count_logs(message):
+        return sum(message in run.with_suffix(".log").read_text() for run in runs)
+
+    with start_program(*write_sweep_spec(tmp_path, text), "--tapes", *tapes, "--cluster",
+                       network.cluster_file) as sweep:
+        try:
+            wait_for_start(runs)
+            network.cluster_file.write_text(network.cluster_file.read_text().replace("[1-8]", "[2-8]") + ADDED_MACHINE)
+            network.start_machine(10)
+            wait_until(lambda: count_logs("machine10 can take nodes") > 0)
+            wait_until(lambda: count_logs("it is no longer in the cluster file") == 2)
+        finally:
+            (tmp_path / "hold").unlink()
+        finish_program(sweep)
+    for part_file in tmp_path.glob("sweep/runs/*/*.cluster.toml"):
+        part_file.unlink()
+    for index, run in enumerate(runs):
+        assert digest_exports(run) == digest_exports(run_spec(tmp_path, tapes[index], text, name=f"local{index}"))
 
 
 def test_interrupted_sweep_resumes_on_the_machines_of_its_runs(tmp_path, network, tapes):
@@ -208,8 +250,7 @@ def test_interrupted_sweep_resumes_on_the_machines_of_its_runs(tmp_path, network
     runs = [tmp_path / "sweep/runs" / name / "seed-0" for name in ("monday.itch", "_b_tuesday.itch")]
     with start_program(*command, "--jobs", 2) as sweep:
         try:
-            wait_until(lambda: all((run / "status.bin").exists() and "startup_ms" in read_status(run)["counters"]
-                                   for run in runs))
+            wait_for_start(runs)
             sweep.send_signal(signal.SIGINT)
             finish_program(sweep, 3)
         finally:
@@ -222,18 +263,15 @@ def test_interrupted_sweep_resumes_on_the_machines_of_its_runs(tmp_path, network
 
 def test_two_commands_with_a_machine_count_choose_other_machines(tmp_path, network, tapes):
     network.start_machines(9, MACHINES)
-    text = NOISY_ENVIRONMENT + QUOTERS.replace('["20us", "5ms"]', json.dumps([f"{delay}us" for delay in range(1, 9)]))
-    text += write_strategies(tmp_path, {"held": HELD_AT_START.format(str(tmp_path / "hold"))})
-    spec, _ = write_spec(tmp_path, tapes[0], text)
+    spec, _ = write_spec(tmp_path, tapes[0], write_held_quoters(tmp_path))
     command = ["run", spec, "--cluster", network.cluster_file]
     assert "--start-on names machine10, which is not in the cluster file" in run_program(
         *command, "--output", tmp_path / "refused", "--start-on", "machine10", expected_status=2).stderr
-    (tmp_path / "hold").touch()
     launchers, machines = [], []
     try:
         for run in (tmp_path / "first", tmp_path / "second"):
             launchers.append(start_program(*command, "--output", run, "--machines", 4))
-            wait_until(lambda: (run / "status.bin").exists() and "startup_ms" in read_status(run)["counters"])
+            wait_for_start([run])
             machines.append(list_host_machines(run))
     finally:
         (tmp_path / "hold").unlink()

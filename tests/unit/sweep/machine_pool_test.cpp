@@ -79,5 +79,21 @@ TEST(MachinePoolTest, ResumedRunKeepsTheMachinesOfItsReplicas) {
   EXPECT_EQ(pool.take_machines(1, {}).size(), 4U);
 }
 
+TEST(MachinePoolTest, EditAddsUnusedMachinesAndRemovesOthers) {
+  MachinePool pool(make_machines(8), {}, 2, 32);
+  std::vector<std::string> first = pool.take_machines(2, {});
+  const std::vector<std::string> second = pool.take_machines(1, {});
+  EXPECT_FALSE(pool.has_unused_machine());
+  std::vector<MachineSpec> machines = make_machines(9);
+  std::erase_if(machines, [&](const MachineSpec& machine) { return machine.name == first.back(); });
+  pool.update_machines(machines);
+  EXPECT_EQ(pool.take_further_machine(second), "8");
+  EXPECT_EQ(pool.take_further_machine(second), std::nullopt);
+  first.pop_back();
+  pool.release_machines(first);
+  EXPECT_EQ(pool.take_further_machine(second), first.front());
+  EXPECT_EQ(pool.list_machines().size(), 8U);
+}
+
 }  // namespace
 }  // namespace lomond

@@ -38,7 +38,8 @@ spare = true
   const std::set<std::string> part{"worker1", "worker9", "worker17", "worker25"};
   const std::vector<std::string> candidates{"worker1", "worker2", "worker3", "worker4",
                                             "worker5", "worker6", "worker7"};
-  write_part_file(part_file, cluster_file, part, candidates);
+  WholeCluster whole = load_whole_cluster(cluster_file);
+  write_part_file(part_file, whole, part, candidates);
   const ClusterFile cluster = load_cluster_file(cluster_file);
   const ClusterFile copy = load_cluster_file(part_file);
   EXPECT_EQ(copy.secret, cluster.secret);
@@ -53,8 +54,15 @@ spare = true
   }
 
   // A resumed run needs its former machines, and can attach only if it has no others.
-  write_part_file(part_file, cluster_file, {"worker1", "worker9"}, candidates);
+  write_part_file(part_file, whole, {"worker1", "worker9"}, candidates);
   EXPECT_EQ(list_names(load_cluster_file(part_file)), names);
+
+  // A machine that has left the cluster is replaced.
+  std::erase_if(whole.cluster.machines, [](const MachineSpec& machine) { return machine.name == "worker9"; });
+  write_part_file(part_file, whole, {"worker1"}, candidates);
+  const std::set<std::string> later_names = list_names(load_cluster_file(part_file));
+  EXPECT_EQ(later_names.size(), names.size());
+  EXPECT_FALSE(later_names.contains("worker9"));
 }
 
 }  // namespace
