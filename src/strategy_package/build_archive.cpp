@@ -67,6 +67,7 @@ void write_hashed_entries(const auto& write_text, const BuildArchive& archive) {
     write_path("file", path);
     write_archive_entry(write_text, "content", file_content);
   }
+  if (archive.uses_original_paths) write_archive_entry(write_text, "uses_original_paths", "");
   if (archive.version < 6) return;
   for (const auto& [path, target] : archive.links) {
     if (!archive.has_file_within(target)) continue;
@@ -120,6 +121,8 @@ BuildArchive decode_archive_entries(const ArchiveEntries& entries, const Path& p
       archive.links[subject_path] = value_path;
     } else if (key == "output") {
       archive.writable_paths.insert(value_path);
+    } else if (key == "uses_original_paths") {
+      archive.uses_original_paths = true;
     } else if (key == "working_directory") {
       archive.working_directory = value_path;
     } else if (key == "entry") {

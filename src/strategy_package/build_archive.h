@@ -27,6 +27,7 @@ struct BuildArchive {
   std::map<Path, Path> links;              // Symbolic links, with their canonical targets.
   std::vector<Path> import_roots;          // The directories of PYTHONPATH that have some of the files.
   bool is_location_dependent = false;      // The code asks for its own path, and can thus reach the files beside it.
+  bool uses_original_paths = false;        // Also when it runs in a private directory.
 
   std::set<Path> placeholders;        // Files of which it has only the status.
   std::set<Path> directories;         // Besides those that have other entries.

@@ -69,15 +69,18 @@ class BuildCollector {
         archive_{get_entry_path(sources.path, sources.is_python)},
         installed_files_(archive_.entry_path.parent_path()) {
     add_code_file(archive_.entry_path);
-    for (const Path& path : list_paths_of(kRead)) {
-      const std::string signature = read_file_signature(path).value_or("");
-      const bool is_library = is_elf_image(signature) && path.filename().native().find(".so") != std::string::npos;
+    const std::set<Path> read_paths = list_paths_of(kRead);
+    for (const Path& path : read_paths) {
+      const bool is_library = is_shared_library(path, read_file_signature(path).value_or(""));
       if (is_library || path.extension() == ".py" || path.extension() == ".pyc") add_code_file(path);
     }
     for (const Path& path : list_paths_of(kModule)) add_code_file(path);
+    archive_.uses_original_paths = !list_paths_of(kOriginal).empty();
     for (const Path& path : list_declared_paths(trace_)) {
       if (is_within(path, working_directory_)) archive_.working_directory = working_directory_;
       is_code_path(path) ? add_code_file(path) : void(add_file(resolve_links(path, trace_)));
+      // No construction shows the path by which a callback reads the file.
+      archive_.uses_original_paths |= !is_code_path(path) && !read_paths.contains(resolve_links(path, trace_));
     }
     // Scanning a file can add more.
     for (std::size_t index = 0; index < code_paths_.size(); ++index) scan_code_file(Path(code_paths_[index]));

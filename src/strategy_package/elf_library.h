@@ -8,6 +8,10 @@
 namespace lomond {
 
 bool is_elf_image(std::string_view content);
+// Unlike a program, it has a name such as libm.so.6.
+inline bool is_shared_library(const Path& path, std::string_view content) {
+  return is_elf_image(content) && path.filename().native().find(".so") != std::string::npos;
+}
 inline bool is_python_extension(std::string_view image) { return image.find("PyInit_") != image.npos; }
 
 // Returns the names in DT_NEEDED, without directories.

@@ -22,6 +22,7 @@ enum class TraceKind : char {
   kImportRoot = 'i',   // An entry of sys.path, in their order.
   kModule = 'm',       // A module or zip file that a callback can import.
   kDeclared = '&',     // A glob of the spec's `files`.
+  kOriginal = 'o',     // The script or library, if it can use original paths in its private directory.
   kParameter = 'p',    // Its text is a string parameter, which can name a path.
   kFingerprint = '!',  // A hash and then the path of a file that it has read, and that no snapshot has.
 };

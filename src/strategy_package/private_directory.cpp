@@ -105,6 +105,11 @@ void unpack_build(const BuildArchive& archive, const Path& cache_directory) {
   }
 }
 
+bool is_shared_data_file(const BuildArchive& archive, const Path& path) {
+  const std::string_view content = archive.files.at(path);
+  return !is_elf_image(content) && content.size() > kMaxCopiedFileSize && !archive.writable_paths.contains(path);
+}
+
 PrivateDirectory::PrivateDirectory(const BuildArchive& archive, const Path& path, const Path& cache_directory)
     : archive_(archive), root_(path) {
   std::filesystem::create_directories(path.parent_path());
@@ -138,8 +143,7 @@ void PrivateDirectory::create_entries(const Path& cache_directory) {
   for (const auto& [path, content] : archive_.files) {
     const Path copy_path = get_copy_path(path);
     const Path cached_path = cache_directory / path.relative_path();
-    const bool is_shared =
-        is_elf_image(content) || (content.size() > kMaxCopiedFileSize && !archive_.writable_paths.contains(path));
+    const bool is_shared = is_elf_image(content) || is_shared_data_file(archive_, path);
     if (is_shared && link(cached_path.c_str(), copy_path.c_str()) == 0) {
       shared_files_.push_back({path, copy_path, read_inode(copy_path), read_modification_time(copy_path.c_str())});
       continue;
@@ -168,11 +172,9 @@ void PrivateDirectory::create_entries(const Path& cache_directory) {
   }
 }
 
-std::vector<Path> PrivateDirectory::list_shared_data_files() const {
+std::vector<Path> PrivateDirectory::list_shared_files() const {
   std::vector<Path> paths;
-  for (const CreatedFile& file : shared_files_) {
-    if (!is_elf_image(archive_.files.at(file.original_path))) paths.push_back(file.copy_path);
-  }
+  for (const CreatedFile& file : shared_files_) paths.push_back(file.copy_path);
   return paths;
 }
 

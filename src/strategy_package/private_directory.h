@@ -12,6 +12,9 @@ namespace lomond {
 // at once.
 void unpack_build(const BuildArchive& archive, const Path& cache_directory);
 
+// Whether the archive's file `path` is no ELF image, and too large for a copy in each private directory.
+bool is_shared_data_file(const BuildArchive& archive, const Path& path);
+
 class PrivateDirectory {
  public:
   // Creates `path`, or PATH+2 and so on if earlier processes have left files there. Below it, each entry of `archive`
@@ -26,8 +29,8 @@ class PrivateDirectory {
 
   bool is_needed_by(const Path& library_path, const Path& dependency_path) const;
 
-  // Returns the paths of the hard links that are not libraries.
-  std::vector<Path> list_shared_data_files() const;
+  // Returns the paths of the hard links.
+  std::vector<Path> list_shared_files() const;
 
   // Returns a message if the process has read a placeholder, has changed a shared file, or has loaded the edited
   // original of a library.

@@ -1,12 +1,11 @@
 """Some uses of an absolute path still differ from those of the snapshot's copy."""
 
 import gzip
-import shutil
 
 from expected_failure import check_setup, expect_failure
 from harness import export_rows, generate_tape, run_program, run_spec
 
-SCRIPT = """import gzip, os, pathlib, signal, subprocess, lomond
+SCRIPT = """import gzip, os, pathlib, signal, lomond
 {constructor}
 class Subject(lomond.Strategy):
     def on_start(self, context): context.record_signal("value", {expression})
@@ -23,22 +22,13 @@ def replay_session(run):
     return run_program("replay", f"{run}:sim", "--strategy", "a", expected_status=None).returncode
 
 
-@expect_failure("the kernel lets no listener redirect execve")
-def test_program_at_an_absolute_path_is_that_of_the_snapshot(tmp_path):
-    with check_setup():
-        shutil.copy("/bin/true", tmp_path / "tool")
-        run = run_backtest(tmp_path, f"STATUS = subprocess.call(['{tmp_path}/tool'])", "STATUS")
-        shutil.copy("/bin/false", tmp_path / "tool")
-    assert replay_session(run) == 0
-
-
-@expect_failure("no text of the snapshot has the path, so the session has no listener", strict=False)
-def test_absolute_path_from_a_compressed_file_gives_the_snapshot(tmp_path):
+@expect_failure("neither a construction nor a text shows the path, so the session has no listener", strict=False)
+def test_compressed_absolute_path_in_a_callback_gives_the_snapshot(tmp_path):
     with check_setup():
         (tmp_path / "lot").write_text("7")
         (tmp_path / "index").write_bytes(gzip.compress(f"{tmp_path}/lot".encode().ljust(1000), mtime=0))
         run = run_backtest(tmp_path, "PATH = gzip.open(pathlib.Path(__file__).with_name('index')).read().strip()\n"
-                           "LOT = int(open(PATH).read())", "LOT")
+                           "pathlib.Path(__file__).with_name('lot').read_text()", "int(open(PATH).read())")
         (tmp_path / "lot").write_text("8")
     assert replay_session(run) == 0
 

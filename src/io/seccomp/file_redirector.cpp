@@ -1,5 +1,6 @@
 #include "io/seccomp/file_redirector.h"
 
+#include <elf.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
@@ -39,7 +40,7 @@ constexpr auto kBufferArguments = std::to_array<BufferArgument>({
     {SYS_symlinkat, 0, PATH_MAX, true},
     {SYS_utimensat, 2, 2 * sizeof(timespec), true},
 });
-constexpr std::array kCallsWithEffectOnCaller{SYS_execve, SYS_execveat, SYS_chdir};
+constexpr std::array kExecuteCalls{SYS_execve, SYS_execveat};
 constexpr std::array kAccessCalls{SYS_access, SYS_faccessat, SYS_faccessat2};
 constexpr std::array kRenameCalls{SYS_rename, SYS_renameat, SYS_renameat2};
 constexpr std::array kLinkCalls{SYS_link, SYS_linkat};
@@ -95,7 +96,11 @@ class FileRedirector final : public PathListener {
  private:
   std::optional<long> handle_call(const seccomp_notif& call, std::span<const PathAccess> accesses) override {
     const bool has_two_paths = is_one_of(call, kRenameCalls) || is_one_of(call, kLinkCalls);
-    if (accesses.size() != (has_two_paths ? 2 : 1) || is_one_of(call, kCallsWithEffectOnCaller)) return std::nullopt;
+    if (accesses.size() != (has_two_paths ? 2 : 1) || call.data.nr == SYS_chdir) return std::nullopt;
+    if (is_one_of(call, kExecuteCalls)) {
+      check_program(accesses[0]);
+      return std::nullopt;
+    }
     if ((accesses[0].open_flags.value_or(0) & O_PATH) != 0)
       return std::nullopt;  // The kernel passes none to a process.
     std::array<const char*, 2> paths{};
@@ -139,6 +144,27 @@ class FileRedirector final : public PathListener {
     if (link == redirections_.links.end()) return is_private_path(start, path.size());
     const bool is_listing = access.use == FileUse::kList || access.use == FileUse::kRead;
     return !is_listing || is_member(link->second) || is_missing_ancestor(link->second);
+  }
+
+  void check_program(const PathAccess& access) {
+    locate_copy(access, copy_paths_[0]);
+    std::string_view path = copy_paths_[0].data() + redirections_.root.size();
+    if (const auto link = redirections_.links.find(path); link != redirections_.links.end()) path = link->second;
+    const auto program = redirections_.programs.find(path);
+    if (program == redirections_.programs.end()) return;
+    std::string_view expected = program->second;
+    // The kernel reads only the first line of a script. Its interpreter opens the path again, and gets the copy.
+    const bool is_script = !expected.starts_with(ELFMAG);
+    if (is_script) expected = expected.starts_with("#!") ? expected.substr(0, expected.find('\n') + 1) : "";
+    const FileDescriptor file(open(access.path.data(), O_RDONLY | O_CLOEXEC));
+    bool is_equal = file.is_open();
+    while (is_equal && !expected.empty()) {
+      const ssize_t size = read(file.get(), buffer_.data(), std::min(buffer_.size(), expected.size()));
+      is_equal = size > 0 && expected.starts_with(std::string_view(buffer_.data(), size));
+      if (is_equal) expected.remove_prefix(size);
+    }
+    if (!is_equal || (!is_script && read(file.get(), buffer_.data(), 1) != 0))
+      redirections_.on_changed_program(access.path);
   }
 
   bool is_member(std::string_view path) const {

@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from harness import read_verdicts, run_program, run_spec
+from harness import read_verdicts, run_program, run_spec, write_spec
 from test_python_modules import read_signals, write_files
 from test_strategy_snapshots import IDENTICAL, SPEC, replay_without_originals, run_backtest, write_subject
 
@@ -114,7 +114,9 @@ def test_existing_file_with_a_longer_name_is_the_original(tmp_path, small_tape):
 
 @pytest.mark.parametrize("name, encode, decoder", [
     ("home/a/lot", lambda path: path.rjust(2**21), "bytes"),
-    ("data/lot", lambda path: gzip.compress(path.rjust(1000)), "gzip.decompress")], ids=["large", "compressed"])
+    ("data/lot", lambda path: gzip.compress(path.rjust(1000)), "gzip.decompress"),
+    ("home/a/lot", lambda path: gzip.compress(path.rjust(1000)), "gzip.decompress")],
+    ids=["large", "compressed", "compressed_near"])
 def test_path_in_a_data_file_gives_the_snapshot(tmp_path, small_tape, name, encode, decoder):
     write_files(tmp_path, {name: "7"})
     write_subject(tmp_path, f"import gzip\nX = int(open({decoder}((DIRECTORY / 'index').read_bytes()).strip()).read())",
@@ -122,6 +124,71 @@ def test_path_in_a_data_file_gives_the_snapshot(tmp_path, small_tape, name, enco
     run = run_backtest(tmp_path, small_tape)
     write_files(tmp_path, {name: "8"})
     run_program("replay", f"{run}:sim", "--strategy", "a")
+
+
+def test_compressed_path_of_a_declared_file_gives_the_snapshot(tmp_path, small_tape):
+    index = gzip.compress(bytes(tmp_path / "home/a/lot").rjust(1000))
+    write_subject(tmp_path, "import gzip\nPATH = gzip.decompress((DIRECTORY / 'index').read_bytes()).strip()",
+                  "int(open(PATH).read())", {"index": index, "lot": "7"})
+    run = run_backtest(tmp_path, small_tape, text=SPEC + 'files = ["home/a/lot"]')
+    write_files(tmp_path, {"home/a/lot": "8"})
+    run_program("replay", f"{run}:sim", "--strategy", "a")
+
+
+def test_path_from_an_installed_package_is_private(tmp_path, small_tape, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site-packages")
+    write_files(tmp_path, {"site-packages/desk.py": f"PATH = '{tmp_path}/home/a/lot'"})
+    project = write_subject(tmp_path, "import desk\nX = int(open(desk.PATH).read())",
+                            "X * open(desk.PATH, 'w').write('8')", {"lot": "7"})
+    for _ in range(2):
+        run = run_spec(tmp_path, small_tape, SPEC)
+        assert read_signals(run) == {"a": 7} and read_verdicts(run) == IDENTICAL
+    assert (project / "lot").read_text() == "7"
+
+
+@pytest.mark.parametrize("call", ["subprocess.call(['{}/tool'])", "os.system('{}/current')"])
+@pytest.mark.parametrize("directory", ["home/a", "bin"])
+def test_changed_program_at_an_absolute_path_is_named(tmp_path, small_tape, directory, call):
+    tool = tmp_path / directory / "tool"
+    write_subject(tmp_path, f"X = 7 + {call.format(tool.parent)}", "X")
+    tool.parent.mkdir(exist_ok=True)
+    tool.with_name("current").symlink_to("tool")
+    shutil.copy("/bin/true", tool)
+    run = run_backtest(tmp_path, small_tape)
+    assert read_signals(run) == {"a": 7}
+    for change in (lambda: shutil.copy("/bin/false", tool), tool.unlink):
+        change()
+        result = run_program("replay", f"{run}:sim", "--strategy", "a", expected_status=3)
+        assert f"the strategy executes {tool.parent}/" in result.stderr
+    shutil.copy("/bin/true", tool)
+    run_program("replay", f"{run}:sim", "--strategy", "a")
+
+
+def test_change_of_a_program_during_a_run_seals_nothing(tmp_path, small_tape):
+    tool = tmp_path / "tool"
+    shutil.copy("/bin/true", tool)
+    (tmp_path / "editor").hardlink_to(tool)  # The strategy's write to the program's own path would be private.
+    write_subject(tmp_path, f"""os.system('{tool}')
+def get_size():
+    os.system('cd {tmp_path} && mkdir once && cp /bin/false editor')
+    return 7 + os.system('{tool}')""", "get_size()")
+    spec, run = write_spec(tmp_path, small_tape, SPEC)
+    result = run_program("backtest", spec, "--output", run, expected_status=3)
+    assert f"the strategy executes {tool} by its absolute path" in result.stderr
+    shutil.copy("/bin/true", tool)
+    assert read_signals(run_backtest(tmp_path, small_tape)) == {"a": 7}
+
+
+def test_executed_script_has_the_commands_of_the_snapshot(tmp_path, small_tape):
+    write_files(tmp_path, {"bin/tool": "#!/bin/sh\necho 7"})
+    (tmp_path / "bin/tool").chmod(0o755)
+    write_subject(tmp_path, f"X = int(subprocess.check_output(['{tmp_path}/bin/tool']))", "X")
+    run = run_backtest(tmp_path, small_tape)
+    write_files(tmp_path, {"bin/tool": "#!/bin/sh\necho 88"})
+    run_program("replay", f"{run}:sim", "--strategy", "a")
+    write_files(tmp_path, {"bin/tool": "#!/bin/cat\necho 7"})
+    result = run_program("replay", f"{run}:sim", "--strategy", "a", expected_status=3)
+    assert f"the strategy executes {tmp_path}/bin/tool " in result.stderr
 
 
 @pytest.mark.parametrize("path, filter_count", [("DIRECTORY / 'lot'", 0), ("pathlib.Path('{}/home/a/lot')", 1)])

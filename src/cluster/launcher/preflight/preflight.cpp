@@ -14,10 +14,12 @@
 #include "cluster/launcher/preflight/transfer_size.h"
 #include "cluster/supervisor/strategy_limits.h"
 #include "io/mapped_file.h"
+#include "io/temporary_directory.h"
 #include "runtime/strategy/strategy_runner.h"
 #include "runtime/stream/halt_error.h"
 #include "spec/strategy_rejection.h"
 #include "spec/strategy_spec.h"
+#include "strategy_package/absolute_paths.h"
 #include "strategy_package/build_collector.h"
 #include "strategy_package/strategy_loader.h"
 
@@ -199,14 +201,58 @@ bool can_see_own_writes(const StrategySpec& strategy, const ConstructorResult& r
   });
 }
 
+Bytes encode_build_sources(const StrategySpec& strategy) {
+  return encode_value(strategy.build_path, strategy.sim.strategy.kind, strategy.loaded_paths);
+}
+
+// In the first construction, a fixed absolute path and one from the strategy's own location are the same path. They
+// differ in a second one, from the snapshot. If that fails, the strategy may use either.
+void find_uses_of_originals(RunSpec& spec, const std::vector<ConstructorResult>& first_results) {
+  std::optional<TemporaryDirectory> directory;
+  std::map<Bytes, Path> archive_paths;  // By their sources. The path is empty if no second construction is needed.
+  const auto write_archive = [&](const StrategySpec& strategy) {
+    const CollectedBuild build = collect_build(get_build_sources(strategy));
+    if (!is_build_archive(build.name) ||
+        !needs_private_construction(decode_build_archive(build.content, build.name), strategy.sim.strategy))
+      return Path();
+    if (!directory) directory.emplace();
+    Path path = directory->get_path() / fmt::format("{}-{}", archive_paths.size(), build.name);
+    replace_file(path, build.content);
+    return path;
+  };
+  RunSpec private_spec = spec;
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < spec.strategies.size(); ++index) {
+    StrategySpec& strategy = private_spec.strategies[index];
+    if (strategy.build_path.empty() || is_build_archive(strategy.build_path)) continue;
+    if (!first_results[index].error.empty() || first_results[index].interruption) continue;
+    const auto [entry, is_new] = archive_paths.try_emplace(encode_build_sources(strategy));
+    if (is_new) find_input_error([&, &path = entry->second] { path = write_archive(strategy); });  // See name_build.
+    if (entry->second.empty()) continue;
+    strategy.build_path = entry->second;
+    strategy.loaded_paths.clear();
+    indices.push_back(index);
+  }
+  std::vector<ConstructorResult> results(first_results.size());
+  run_constructors_to_end(private_spec, indices, results);
+  for (const std::size_t index : indices) {
+    const StrategySpec& strategy = private_spec.strategies[index];
+    const MappedFile file(strategy.build_path);
+    if (results[index].error.empty() && !results[index].interruption &&
+        !has_used_original(decode_build_archive(file.get_content(), strategy.build_path), strategy.loaded_paths))
+      continue;
+    spec.strategies[index].loaded_paths.push_back(
+        make_trace_entry(TraceKind::kOriginal, spec.strategies[index].build_path));
+  }
+}
+
 struct CollectedBuilds {
   std::map<Bytes, std::string> names;  // By their sources, because the strategies of a sweep mostly share one build.
   TransferSize transfer_size;
 };
 
 void name_build(StrategySpec& strategy, CollectedBuilds& builds) {
-  std::string& name =
-      builds.names[encode_value(strategy.build_path, strategy.sim.strategy.kind, strategy.loaded_paths)];
+  std::string& name = builds.names[encode_build_sources(strategy)];
   if (name.empty()) {
     const CollectedBuild build = collect_build(get_build_sources(strategy));
     name = build.name;
@@ -267,6 +313,7 @@ void check_strategies(RunSpec& spec, const Path& output_directory, bool is_for_c
   std::erase_if(indices,
                 [&](std::size_t index) { return !can_see_own_writes(spec.strategies[index], results[index]); });
   run_constructors_to_end(spec, indices, results);
+  find_uses_of_originals(spec, results);
   CollectedBuilds builds{{}, TransferSize(spec)};
   StrategyErrors errors;
   bool has_valid_strategy = false;
