@@ -23,60 +23,30 @@ bool is_redirectable(const BuildArchive& archive, const Path& path) {
   return file != archive.files.end() && path != archive.entry_path && !is_shared_library(path, file->second);
 }
 
-bool has_data_file_within(const BuildArchive& archive, const Path& directory) {
-  return std::ranges::any_of(archive.files | std::views::keys, [&](const Path& path) {
-    return is_within(path, directory) && is_redirectable(archive, path) && !is_code_path(path);
+// A large data file would contain a short text by chance.
+bool contains_text(const BuildArchive& archive, std::string_view text) {
+  return std::ranges::any_of(archive.files, [&](const auto& file) {
+    const auto& [path, content] = file;
+    return (content.size() <= kMaxConfigurationFileSize || is_elf_image(content) || is_code_path(path)) &&
+           content.find(text) != content.npos;
   });
 }
 
-// Searches the snapshot's files and the parameters. A large data file would contain a short text by chance.
-bool contains_text(const BuildArchive& archive, const StrategyConfig& config, std::string_view part,
-                   bool searches_large_data) {
-  const auto is_in_file = [&](const auto& file) {
-    const auto& [path, content] = file;
-    const bool is_large_data = content.size() > kMaxConfigurationFileSize && !is_elf_image(content);
-    return (searches_large_data || !is_large_data || is_code_path(path)) && content.find(part) != content.npos;
-  };
-  return std::ranges::any_of(archive.files, is_in_file) ||
-         std::ranges::any_of(config.parameters, [&](const Parameter& parameter) {
-           const auto* text = std::get_if<std::string>(&parameter.value);
-           return text != nullptr && text->find(part) != text->npos;
-         });
-}
-
-// Whether a path from the working directory or from the code's location is likely to lead to `path`.
-bool is_near_strategy(const BuildArchive& archive, const Path& path) {
-  if (!archive.working_directory.empty() && is_within(path, archive.working_directory)) return true;
-  return archive.is_location_dependent && std::ranges::any_of(archive.files, [&](const auto& file) {
-           const bool is_code = is_code_path(file.first) || is_elf_image(file.second);
-           return is_code && is_within(path, file.first.parent_path().parent_path());
-         });
-}
-
-// Redirection makes every path lookup slower, so a strategy that only uses its own location does without it. No
-// construction shows the paths of callbacks, so this searches the text for them.
-bool needs_redirection(const BuildArchive& archive, const StrategyConfig& config) {
-  if (archive.uses_original_paths) return true;
+// Imports find the copy of a module, so that counts only if its file name occurs.
+std::vector<Path> list_data_files(const BuildArchive& archive) {
   std::vector<Path> paths;
-  for (const auto& [path, content] : archive.files) {
-    if (!is_redirectable(archive, path)) continue;
-    if (is_shared_data_file(archive, path)) return true;
-    // Imports find the copy of a module.
-    if (!is_code_path(path) || contains_text(archive, config, path.filename().native(), false)) paths.push_back(path);
-  }
-  for (const auto& [link, target] : archive.links) {
-    if (has_data_file_within(archive, target)) paths.push_back(link);
-  }
-  std::set<std::string> prefixes;
-  for (const Path& path : paths) {
-    if (!is_near_strategy(archive, path)) return true;
-    prefixes.insert("/" + path.relative_path().begin()->string());
-  }
-  constexpr std::array kEnvironmentNames{"environ", "getenv", "expandvars", "expanduser", "home()", "~/"};
-  const auto contains_prefix = [&](const std::string& prefix) { return contains_text(archive, config, prefix, true); };
-  const auto contains_name = [&](const char* name) { return contains_text(archive, config, name, false); };
-  return std::ranges::any_of(prefixes, contains_prefix) ||
-         (!paths.empty() && std::ranges::any_of(kEnvironmentNames, contains_name));
+  std::ranges::copy_if(archive.files | std::views::keys, std::back_inserter(paths), [&](const Path& path) {
+    return is_redirectable(archive, path) && (!is_code_path(path) || contains_text(archive, path.filename().native()));
+  });
+  return paths;
+}
+
+// Redirection makes every path lookup slower, so a strategy that only uses its own location does without it.
+bool needs_redirection(const BuildArchive& archive) {
+  if (archive.version < 8) return !list_data_files(archive).empty();
+  return archive.uses_original_paths || std::ranges::any_of(archive.files | std::views::keys, [&](const Path& path) {
+           return is_shared_data_file(archive, path);
+         });
 }
 
 void exit_for_changed_program(std::string_view path) {
@@ -90,8 +60,18 @@ void exit_for_changed_program(std::string_view path) {
 
 }  // namespace
 
-bool needs_private_construction(const BuildArchive& archive, const StrategyConfig& config) {
-  return has_data_file_within(archive, "/") && !needs_redirection(archive, config);
+bool can_spell_original_path(const BuildArchive& archive, const std::set<Path>& parameters) {
+  std::set<std::string> texts;
+  for (const Path& path : list_data_files(archive)) texts.insert("/" + path.relative_path().begin()->string());
+  if (!texts.empty()) texts.insert({"environ", "getenv", "expandvars", "expanduser", "home()", "~/"});
+  return std::ranges::any_of(texts, [&](const std::string& text) {
+    const auto has_text = [&](const Path& parameter) { return parameter.native().find(text) != text.npos; };
+    return contains_text(archive, text) || std::ranges::any_of(parameters, has_text);
+  });
+}
+
+bool needs_private_construction(const BuildArchive& archive) {
+  return !needs_redirection(archive) && !list_data_files(archive).empty();
 }
 
 bool has_used_original(const BuildArchive& archive, const LoadTrace& trace) {
@@ -103,9 +83,8 @@ bool has_used_original(const BuildArchive& archive, const LoadTrace& trace) {
   });
 }
 
-void redirect_original_paths(const BuildArchive& archive, const StrategyConfig& config,
-                             const PrivateDirectory& directory, const AccessGuard* guard) {
-  if (!needs_redirection(archive, config)) {
+void redirect_original_paths(const BuildArchive& archive, const PrivateDirectory& directory, const AccessGuard* guard) {
+  if (!needs_redirection(archive)) {
     if (guard != nullptr) redirect_files({}, guard);
     return;
   }

@@ -67,7 +67,6 @@ void write_hashed_entries(const auto& write_text, const BuildArchive& archive) {
     write_path("file", path);
     write_archive_entry(write_text, "content", file_content);
   }
-  if (archive.uses_original_paths) write_archive_entry(write_text, "uses_original_paths", "");
   if (archive.version < 6) return;
   for (const auto& [path, target] : archive.links) {
     if (!archive.has_file_within(target)) continue;
@@ -160,6 +159,7 @@ std::string encode_build_archive(const BuildArchive& archive) {
     write_archive_entry(append_text, key, path.lexically_relative(directory).native());
   };
   if (!archive.working_directory.empty()) append_path("working_directory", archive.working_directory);
+  if (archive.uses_original_paths) write_archive_entry(append_text, "uses_original_paths", "");
   for (const auto& [key, member] : std::span(kPathSetKeys).first(6)) {
     for (const Path& path : archive.*member) append_path(key, path);
   }
@@ -183,7 +183,7 @@ BuildArchive decode_build_archive(std::string_view content, const Path& path) {
   for (int candidate = 2; candidate <= BuildArchive().version; ++candidate) {
     if (content.starts_with(fmt::format("{}{}\n", kArchiveHeaderPrefix, candidate))) version = candidate;
   }
-  if (version == 0) throw InputError("{} is not a build of format version 1 to 7", path.string());
+  if (version == 0) throw InputError("{} is not a build of format version 1 to 8", path.string());
   const ArchiveEntries entries = split_archive_entries(content.substr(content.find('\n') + 1), path);
   BuildArchive archive =
       version == 1 ? convert_archive_version_1(entries, path) : decode_archive_entries(entries, path, version);

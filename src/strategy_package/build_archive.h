@@ -27,7 +27,6 @@ struct BuildArchive {
   std::map<Path, Path> links;              // Symbolic links, with their canonical targets.
   std::vector<Path> import_roots;          // The directories of PYTHONPATH that have some of the files.
   bool is_location_dependent = false;      // The code asks for its own path, and can thus reach the files beside it.
-  bool uses_original_paths = false;        // Also when it runs in a private directory.
 
   std::set<Path> placeholders;        // Files of which it has only the status.
   std::set<Path> directories;         // Besides those that have other entries.
@@ -36,8 +35,9 @@ struct BuildArchive {
   std::set<Path> library_paths;       // The libraries that other code finds by their name or original path.
   std::set<Path> listed_directories;  // Data directories that the constructor lists, of which it has every name.
   std::map<Path, FileStatus> statuses;
-  Path working_directory;  // If it is empty, that of entry_path.
-  int version = 7;
+  Path working_directory;            // If it is empty, that of entry_path.
+  bool uses_original_paths = false;  // Also when it runs in a private directory.
+  int version = 8;
 
   bool has_file_within(const Path& directory) const;
 };

@@ -38,7 +38,7 @@ std::optional<Path> find_edited_file(const Path& stored_path, const LoadTrace& s
   if (stored.entry_path != entry_path || stored.files.at(entry_path) != current.files.at(entry_path)) return entry_path;
   std::set<Path> own_paths = list_fingerprinted_paths(stored_trace, true);
   for (const LoadTrace* trace : {&stored_trace, &sources.trace})
-    std::ranges::copy(list_trace_paths(*trace, TraceKind::kChanged), std::inserter(own_paths, own_paths.end()));
+    own_paths.merge(list_trace_paths(*trace, TraceKind::kChanged));
   for (const auto& [path, content] : stored.files) {
     if (!own_paths.contains(path) && (!has_path(path) || read_file(path) != content)) return path;
   }

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "strategy_package/absolute_paths.h"
 #include "strategy_package/build_archive.h"
 #include "strategy_package/build_neighbours.h"
 #include "strategy_package/elf_library.h"
@@ -75,7 +76,6 @@ class BuildCollector {
       if (is_library || path.extension() == ".py" || path.extension() == ".pyc") add_code_file(path);
     }
     for (const Path& path : list_paths_of(kModule)) add_code_file(path);
-    archive_.uses_original_paths = !list_paths_of(kOriginal).empty();
     for (const Path& path : list_declared_paths(trace_)) {
       if (is_within(path, working_directory_)) archive_.working_directory = working_directory_;
       is_code_path(path) ? add_code_file(path) : void(add_file(resolve_links(path, trace_)));
@@ -90,6 +90,8 @@ class BuildCollector {
     add_neighbours();
     for (const Path& link : list_paths_of(kLink)) add_link(link);
     find_named_libraries();
+    archive_.uses_original_paths |= !list_paths_of(kOriginal).empty() || !absolute_files_.empty() ||
+                                    can_spell_original_path(archive_, list_paths_of(kParameter));
   }
 
   const BuildArchive& get_archive() const { return archive_; }
@@ -98,10 +100,7 @@ class BuildCollector {
  private:
   using enum TraceKind;
 
-  std::set<Path> list_paths_of(TraceKind kind) const {
-    const std::vector<Path> paths = list_trace_paths(trace_, kind);
-    return {paths.begin(), paths.end()};
-  }
+  std::set<Path> list_paths_of(TraceKind kind) const { return list_trace_paths(trace_, kind); }
 
   bool has_space_for(const Path& path) const { return total_size_ + std::filesystem::file_size(path) <= kMaxBuildSize; }
 

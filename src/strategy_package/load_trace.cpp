@@ -38,11 +38,11 @@ bool is_copy_in_run(const Path& path) {
 
 }  // namespace
 
-std::vector<Path> list_trace_paths(const LoadTrace& trace, TraceKind kind) {
-  std::vector<Path> paths;
+std::set<Path> list_trace_paths(const LoadTrace& trace, TraceKind kind) {
+  std::set<Path> paths;
   for (const std::string& entry : trace) {
     if (entry.starts_with(static_cast<char>(kind)))
-      paths.emplace_back(entry.substr(kind == TraceKind::kFingerprint ? entry.find('/') : 1));
+      paths.emplace(entry.substr(kind == TraceKind::kFingerprint ? entry.find('/') : 1));
   }
   return paths;
 }

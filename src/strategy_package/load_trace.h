@@ -19,7 +19,7 @@ enum class TraceKind : char {
   kListed = '*',       // A directory.
   kLink = '@',         // A symbolic link that it has followed.
   kRelative = '.',     // It has reached the path from its working directory.
-  kImportRoot = 'i',   // An entry of sys.path, in their order.
+  kImportRoot = 'i',   // An entry of sys.path.
   kModule = 'm',       // A module or zip file that a callback can import.
   kDeclared = '&',     // A glob of the spec's `files`.
   kOriginal = 'o',     // The script or library, if it can use original paths in its private directory.
@@ -33,7 +33,7 @@ inline std::string make_trace_entry(TraceKind kind, const Path& path) {
 inline bool has_trace_entry(const LoadTrace& trace, TraceKind kind, const Path& path) {
   return std::ranges::count(trace, make_trace_entry(kind, path)) > 0;
 }
-std::vector<Path> list_trace_paths(const LoadTrace& trace, TraceKind kind);
+std::set<Path> list_trace_paths(const LoadTrace& trace, TraceKind kind);
 // Returns the files that match the kDeclared entries.
 std::vector<Path> list_declared_paths(const LoadTrace& trace);
 void remove_duplicates(LoadTrace& trace);

@@ -129,7 +129,7 @@ class ProcessBuild {
         named_library_paths_.push_back(directory_->make_loadable_path(library_path, true));
     }
     if (options.rules.files > 1) enter_directory();
-    if (options.report == nullptr) redirect_original_paths(archive_, config, *directory_, options.guard);
+    if (options.report == nullptr) redirect_original_paths(archive_, *directory_, options.guard);
   }
 
   void enter_directory() const {
@@ -215,7 +215,7 @@ class ProcessBuild {
     script_.finish_observation = [this, options] {
       std::vector<Path> paths = options.declared_paths;
       const LoadTrace trace = finish_observation(entry_path_, options.trace_descriptor);
-      std::ranges::move(list_trace_paths(trace, TraceKind::kRead), std::back_inserter(paths));
+      std::ranges::copy(list_trace_paths(trace, TraceKind::kRead), std::back_inserter(paths));
       paths.insert(paths.begin(), entry_path_);
       return std::vector<std::string>(paths.begin(), paths.end());
     };

@@ -191,6 +191,37 @@ def test_executed_script_has_the_commands_of_the_snapshot(tmp_path, small_tape):
     assert f"the strategy executes {tmp_path}/bin/tool " in result.stderr
 
 
+def test_build_of_version_7_redirects_its_data_files(tmp_path, small_tape):
+    """That version does not record whether the strategy uses original paths."""
+    write_files(tmp_path, {"data/lot": "7"})
+    write_subject(tmp_path, f"X = int(open('{tmp_path}/data/lot').read())", "X")
+    run = run_backtest(tmp_path, small_tape)
+    [build] = (run / "builds").iterdir()
+    header, _, entries = build.read_bytes().partition(b"\n")
+    assert header == b"lomond build, version 8" and b"uses_original_paths 0\n\n" in entries
+    build.write_bytes(b"lomond build, version 7\n" + entries.replace(b"uses_original_paths 0\n\n", b""))
+    write_files(tmp_path, {"data/lot": "8"})
+    run_program("replay", f"{run}:sim", "--strategy", "a")
+
+
+def test_strategies_that_share_a_build_get_the_snapshot_if_one_uses_an_original_path(tmp_path, small_tape):
+    index = gzip.compress(bytes(tmp_path / "home/a/lot").rjust(1000))
+    write_files(tmp_path / "home/a", {"index": index, "lot": "7", "subject.py": """import gzip, pathlib, lomond
+DIRECTORY = pathlib.Path(__file__).parent
+PATH = gzip.decompress((DIRECTORY / 'index').read_bytes()).strip()
+class Subject(lomond.Strategy):
+    def __init__(self, parameters):
+        self.size = int(open(PATH if parameters.get_boolean('is_absolute', False) else DIRECTORY / 'lot').read())
+    def on_start(self, context): context.record_signal('size', self.size)
+"""})
+    text = "".join(f'[[strategy]]\nname = "{name}"\npython = "home/a/subject.py"\nparameters.is_absolute = {value}\n'
+                   for name, value in (("a", "false"), ("b", "true")))
+    run = run_backtest(tmp_path, small_tape, text=text)
+    assert len(list((run / "builds").iterdir())) == 1
+    write_files(tmp_path, {"home/a/lot": "8"})
+    run_program("replay", f"{run}:sim", "--strategy", "b")
+
+
 @pytest.mark.parametrize("path, filter_count", [("DIRECTORY / 'lot'", 0), ("pathlib.Path('{}/home/a/lot')", 1)])
 def test_only_an_absolute_path_needs_a_listener(tmp_path, small_tape, path, filter_count):
     count_filters = "int(open('/proc/self/status').read().split('Seccomp_filters:')[1].split()[0])"

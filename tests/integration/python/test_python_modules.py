@@ -163,7 +163,7 @@ def test_traceback_shows_the_archived_source_of_a_module(tmp_path, tape):
     assert "sizing.py" in summary and "return 100 // 0" in summary and "sizing.get_size()" in summary
 
 
-@pytest.mark.parametrize("old, new, expected", [("version 7", "version 9", "version 1"), ("SIZE = 1", "", "damaged")])
+@pytest.mark.parametrize("old, new, expected", [("version 8", "version 9", "version 1"), ("SIZE = 1", "", "damaged")])
 def test_invalid_archived_build_is_refused(tmp_path, tape, old, new, expected):
     write_strategy(tmp_path / "a", 1)
     output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest")

@@ -212,8 +212,7 @@ void find_uses_of_originals(RunSpec& spec, const std::vector<ConstructorResult>&
   std::map<Bytes, Path> archive_paths;  // By their sources. The path is empty if no second construction is needed.
   const auto write_archive = [&](const StrategySpec& strategy) {
     const CollectedBuild build = collect_build(get_build_sources(strategy));
-    if (!is_build_archive(build.name) ||
-        !needs_private_construction(decode_build_archive(build.content, build.name), strategy.sim.strategy))
+    if (!is_build_archive(build.name) || !needs_private_construction(decode_build_archive(build.content, build.name)))
       return Path();
     if (!directory) directory.emplace();
     Path path = directory->get_path() / fmt::format("{}-{}", archive_paths.size(), build.name);

@@ -66,7 +66,7 @@ void StoredBuilds::compare_build(StrategySpec& strategy) {
     strategy.live.strategy.installed_packages = strategy.sim.strategy.installed_packages;
   }
   // What this command's constructor has written is no edit for the next command either.
-  const std::vector<Path> changed_paths = list_trace_paths(strategy.loaded_paths, TraceKind::kChanged);
+  const std::set<Path> changed_paths = list_trace_paths(strategy.loaded_paths, TraceKind::kChanged);
   strategy.loaded_paths = stored->loaded_paths;
   for (const Path& path : changed_paths) strategy.loaded_paths.push_back(make_trace_entry(TraceKind::kChanged, path));
   remove_duplicates(strategy.loaded_paths);
