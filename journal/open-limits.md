@@ -19,8 +19,7 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 | A truncated packet at a gap that another channel fills is taken for that copy | `test_truncated_last_packet_at_a_gap_that_another_channel_fills_is_reported` | [None: the capture can equal a complete one](bugs/tape/truncated-header-before-late-packets.md) |
 | An order that arrives after the seal has no report | `test_order_that_arrives_after_the_seal_is_rejected` | [None: the venue has to end](bugs/venue/orders-unanswered-at-the-seal.md). The order has no effect |
 | After a crash, two intact replicas need `--abandon-disk` | `test_crashed_run_resumes_on_two_intact_replicas` | [No safe fix exists](bugs/journal/lost-disk-needed-consent.md) |
-| A program at an absolute path is the original | `test_program_at_an_absolute_path_is_that_of_the_snapshot` | None in a [listener](decisions/session-interception.md). A path from `__file__` gives the copy |
-| An absolute path that no text of the snapshot has gives the original of a nearby file | `test_absolute_path_from_a_compressed_file_gives_the_snapshot` | A listener in every session, or a second observed construction from the private directory |
+| A callback reads the original of a file that the constructor has read from its own location, by an absolute path that no text of the snapshot has | `test_compressed_absolute_path_in_a_callback_gives_the_snapshot` | Only [a listener for every strategy with data](decisions/session-interception.md#which-strategies-get-the-listener), which would spread the next fault |
 | A signal without `SA_RESTART` fails a path lookup that waits for the listener | `test_signal_does_not_interrupt_a_path_lookup` | None: the kernel's wait is interruptible until the listener has received the call |
 | A seed from the date goes unnoticed beside a process, a connection, an outside write or a `stat` of data | `test_seed_from_the_date_is_a_divergence_beside_other_calls` | [Keep the shift across `fork` and `execve`](decisions/shifted-clock.md). The other three meet the real time |
 | An exit handler of a replay that sleeps until a callback's deadline is killed | `test_exit_handler_reaches_the_deadline_of_a_callback` | Keep the shift in the destructor. That would write a false date to outside logs, because no restart can follow the seal |

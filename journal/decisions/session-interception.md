@@ -35,6 +35,27 @@ It resolves the snapshot's links itself, component by component, so two links in
 | A data file that is not near the code or below the working directory always needs the listener | The search of the text misses a path in a compressed file |
 | A directory that is missing at the start is private | `realpath` examines every ancestor. Testing at each call would revive a directory that the strategy has moved |
 
+## Which strategies get the listener
+
+The search of the text missed a path that a compressed file or an installed package has, so a replay read the edited original in silence. One observed construction cannot help: there, a fixed path and one from `__file__` are the same path.
+
+| Option | Outcome |
+|---|---|
+| A listener for every strategy with a data file | Not built. It is complete and the smallest, but every such strategy would be intercepted, and be exposed to `EINTR` |
+| A listener if an original differs when the process starts | Not built. On a cluster, where the originals are missing, it is the first option |
+| A listener if a data file is binary | Not built. It includes every model file, and misses a path from a package |
+| Only a second observed construction, from the snapshot | Not built. It does not see callbacks, which the search does |
+| **That construction, if nothing else has decided** | Chosen. A distant file, a declared file that the constructor has not read, or a match of the search each make it unnecessary |
+
+The first version, in the commit "Find a strategy's use of original paths by a second construction", had the result in the build's hash, and each process still searched the text. That changed the names of builds, and repeated the collector's rule for near files.
+Version 8 stores one flag outside the hash. Strategies that share a build combine their traces, so the flag is set if one of them needs it.
+
+The second construction is the cost. 300 numpy strategies that read a file beside their script took 63.6, 61.1 and 59.5 CPU seconds, and 48.1, 45.7 and 45.5 with c61c2e72, in alternating runs on 8 cores
+of a machine with a load average of 125 to 227. That is 50 ms for each. A slow constructor delays the start by its own time once more.
+
+A listener cannot redirect `execve`, but it sees the call first. It compares the original program with the snapshot's, and a script's first line only, because the interpreter opens the path again and gets the copy.
+A difference ends the process as an infrastructure error, like a changed package. A halt would seal the session, so restoring the program could not continue it.
+
 ## Cost
 
 Microseconds for one `os.stat` in a callback, as the mean of 5,000, in three alternating backtests on 32 cores with a load average near 40. No predictor ran.
@@ -47,7 +68,7 @@ That flag of Linux 6.6 runs the listener on the caller's core, so the gain grows
 
 ## Not built
 
-- `execve`, `chdir` and `O_PATH` use the original: a listener cannot execute them for the caller.
-- A nearby file's path that no text of the snapshot has gives the original.
+- `execve`, `chdir` and `O_PATH` use the original: a listener cannot execute them for the caller. An edit between the comparison and the `execve` goes unnoticed.
+- A callback gets the original if it reads a file that the constructor has read from its own location, by an absolute path that neither code, parameters nor data files of up to 1 MiB spell.
 - A signal without `SA_RESTART` can fail a lookup with `EINTR`. Before Linux 5.19, one with it can repeat a `rename`.
 - A listing of a directory with code, with an output of the constructor or with more than 1,000 entries uses the original.

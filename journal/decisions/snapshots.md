@@ -86,6 +86,16 @@ templates' checks, which 5b9f063 did not have. The listener has 714 more in `src
 
 Only all five together reach 1,900. Libraries help little: libelf replaces about 25 lines, and a tar library would add a format to the seven that must open.
 
+A third review, by a model that wrote none of it, also found no mechanism to delete. Only the first row was built:
+
+| Change | Lines | Outcome |
+|---|---|---|
+| The collector decides the redirection, instead of each process | -25 | Built. The second construction and the check of programs added 70 here, so the directory has 2,722 |
+| The second construction instead of the search of the text | -25 | A callback's absolute path would give the original |
+| The listener instead of the stub libraries | -270 | A replay or a machine without the run's `LD_LIBRARY_PATH` never asks for the original path. Loading the copies first by their paths works only for libraries with a `SONAME` |
+| libelf | -12 | It only reads the dynamic section. The stub and the edit of `DT_NEEDED` stay, and users get one more dependency |
+| `glob`, `std::filesystem::copy` | 0 | `glob` is in use. No directory is copied: the entries come from the archive, as sparse files and hard links too |
+
 ## Wrong guesses
 
 - `/usr/bin` was no system directory, because the wrappers had never seen an `execve`. The first snapshots contained `cat` and `python3`.
