@@ -198,6 +198,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [An outage made relative timers a flood](strategy-process/outage-made-relative-timers-a-flood.md)
 - [A crash in Lomond's code was blamed on the strategy](strategy-process/own-crash-blamed-on-strategy.md)
 - [With predicted orders, a restart replaced fills](strategy-process/predicted-restart-replaces-fills.md)
+- [A predictor's files outlived it](strategy-process/predictor-files-stayed.md)
 - [Repeated kills or failed assertions halted a healthy session for good](strategy-process/repeated-kills-halted-session.md)
 - [A replay passed when the strategy ended the process](strategy-process/replay-passed-after-exit.md)
 - [A resume in the wrong environment halted a session for good](strategy-process/resume-in-wrong-environment-halts-session.md)

@@ -58,12 +58,12 @@ On 178 other machines, the next two nights took 246 and 242 s. The policy's own 
 
 ### One mover
 
-That `OffloadPolicy` was a second mover beside the balancer, with a switch and seven thresholds of its own. The balancer had ignored such machines because their sessions mostly wait for the feed, which waits for the core.
+That `OffloadPolicy` was a second mover beside the balancer, with a switch and thresholds of its own. The balancer had ignored such machines because their sessions mostly wait for the feed, which waits for the core.
 Its model now gives each machine the longer of two times: that of its slowest session's steps, and that of its measured CPU work.
 
 | Question | Decision |
 |---|---|
-| Is the work outside the sessions a share of the core, or an amount? | An amount. As a share, the books that run ahead early in a default night would rule out targets for hours of steps |
+| Is the work outside the sessions a share of the core, or an amount? | An amount. As a share, the books that run ahead early in a default night would rule out targets for the whole run |
 | May that remainder be negative? | Yes. Clamped to 0, an overestimate of the sessions' books made an idle machine CPU-bound in `MoveTest` |
 | When is a machine critical? | When it is 85% busy. A ratio of modeled times missed a saturated machine, because it counted the neighbors' work twice |
 | Do replays still restart elsewhere? | No. They were 7% of the CPU time, and needed a kind of move of their own. A `sim` session's books therefore stay behind, which the model counts |

@@ -136,7 +136,6 @@ It sleeps until the worker has recovered and asks for the first block. The worke
 
 - The selection compares a session with 4 commits per slice, not with the run's busiest session. A predictor never stops, and a session without one still has a sleeping process.
 - Without `on_save`, a restart replays the day twice in turn, and a late start stalls the host's window for one replay.
-- The directory of a predictor stays if its worker is killed or hands over, and no successor starts on that host.
 - A worker's `cpu_ms` includes its predictor's, with no counter for that alone.
 
 ## No round trip, and a start at a checkpoint (16d9ef2a)

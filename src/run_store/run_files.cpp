@@ -13,7 +13,8 @@ constexpr std::string_view kTopFilePattern =
     R"(annotations\.txt|(endpoints|profile)\.json|(launch|placement|status|tape-profile)\.bin|report\.html|spec\.toml|)"
     R"(summary\.json|table\.txt|verdicts\.jsonl|cleaned\.itch\.zst|(order|report)_delays\.csv)";
 constexpr std::string_view kSubdirectoryPattern =
-    R"(builds|inputs|journal(\.partial)?|logs|old-disks|pending-results|served-replicas|unpacked(/package-data)?|work)";
+    R"(builds|inputs|journal(\.partial)?|logs|old-disks|pending-results|predictors|served-replicas|)"
+    R"(unpacked(/package-data)?|work)";
 constexpr std::string_view kSubdirectoryFilePattern =
     R"(inputs/[0-9a-f]{16}|logs/(journal|coordinator|sequencer|engine|gateway|host|publisher)-\d+\.log|)"
     R"(pending-results/\d+|served-replicas/journal-\d+|)"
@@ -29,8 +30,8 @@ struct RunFilePatterns {
   std::regex directory{fmt::format("{}|{}", kSubdirectoryPattern, kReplicaPattern)};
   std::regex file{fmt::format(R"(({}|{}|builds/{}|{}/({}))(\.tmp)?)", kTopFilePattern, kSubdirectoryFilePattern,
                               kBuildPattern, kReplicaPattern, kReplicaFilePattern)};
-  std::regex unpacked_build{
-      fmt::format("unpacked/{}|work/[a-z_-]+", kBuildPattern)};  // Their files can have any names.
+  std::regex unpacked_build{fmt::format("unpacked/{}|work/[a-z_-]+|predictors/[0-9]+-(live|sim)-[^/]+",
+                                        kBuildPattern)};  // Their files can have any names.
 };
 
 void check_no_nested_run(const Path& run_directory) {

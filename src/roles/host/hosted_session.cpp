@@ -5,6 +5,7 @@
 
 #include "cluster/supervisor/strategy_limits.h"
 #include "cluster/supervisor/supervised_node.h"
+#include "roles/host/predictor.h"
 #include "runtime/stream/session_reader.h"
 
 namespace lomond {
@@ -75,6 +76,8 @@ void HostedSession::start_worker(ChildOptions options, std::function<void(const 
     update_usage_counters();
     pinned_slices_.clear();
     call_wait_.end_wait();
+    std::error_code ignored;
+    std::filesystem::remove_all(get_predictor_directory(launch_), ignored);
     on_exit(process_exit);
   });
 }

@@ -142,12 +142,6 @@ class PredictorStore final : public JournalStore {
                            kSocketCompressionLevel};
 };
 
-// A session that moves can have two predictors in one run directory.
-Path get_predictor_directory(const PredictorLaunch& launch) {
-  return std::filesystem::absolute(launch.builds_directory).parent_path() / "predictors" /
-         fmt::format("{}-{}-{}", launch.host_index, get_name(launch.path), launch.config.strategy.name);
-}
-
 // The strategy never sees the result of a denied call, so all the orders that the worker has received are reproducible.
 Confinement create_confinement(const PredictorLaunch& launch, PredictorState& state) {
   const auto is_exempt = [&state](pid_t thread_id) {
@@ -159,7 +153,7 @@ Confinement create_confinement(const PredictorLaunch& launch, PredictorState& st
     kill(getpid(), SIGKILL);
     pause();
   };
-  return {get_predictor_directory(launch), is_exempt, end_process};
+  return {launch.directory, is_exempt, end_process};
 }
 
 class Predictor final : public PredictionSource {
@@ -169,7 +163,7 @@ class Predictor final : public PredictionSource {
         page_(page),
         page_file_(std::move(page_file)),
         is_small_run_(launch.strategy_count <= kMaxSmallRunSize),
-        directory_(get_predictor_directory(launch)),
+        directory_(launch.directory),
         process_(
             loop_, state_.monitor, get_strategy_limits(launch.shape, launch.config.strategy), [](const std::string&) {},
             null_device_.get()) {
@@ -240,7 +234,7 @@ class Predictor final : public PredictionSource {
   // It has its own thread, because the session's thread may be waiting for a predictor that hangs.
   void supervise_process(const ChildOptions& options) {
     std::error_code ignored;
-    std::filesystem::remove_all(directory_, ignored);  // Of a worker that was killed.
+    std::filesystem::remove_all(directory_, ignored);  // Of a host that was killed.
     try {
       const ProcessExit process_exit = process_.run_to_exit(options);
       state_.denial.back() = 0;
@@ -254,7 +248,6 @@ class Predictor final : public PredictionSource {
     page_.predictor_low = kMaxSliceCount;
     eventfd_write(kHostWakeupDescriptor, 1);
     shutdown(child_socket_.get(), SHUT_WR);
-    std::filesystem::remove_all(directory_, ignored);
   }
 
   // Returns false at the end of the stream.
@@ -330,6 +323,12 @@ class Predictor final : public PredictionSource {
 }
 
 }  // namespace
+
+// A session that moves can have two predictors in one run directory.
+Path get_predictor_directory(const WorkerLaunch& launch) {
+  return std::filesystem::absolute(launch.builds_directory).parent_path() / "predictors" /
+         fmt::format("{}-{}-{}", launch.host_index, get_name(launch.assignment.path), launch.config.strategy.name);
+}
 
 IdleChild fork_predictor() {
   std::optional<IdleChild> child = fork_idle_child();

@@ -6,6 +6,7 @@
 #include "cluster/placement/topology.h"
 #include "io/network/channel.h"
 #include "io/process_template.h"
+#include "roles/host/worker_launch.h"
 
 namespace lomond {
 
@@ -18,7 +19,11 @@ struct PredictorLaunch {
   std::string builds_directory;
   NodeIndex host_index = 0;
   std::size_t strategy_count = 0;  // Of the run.
+  std::string directory;           // From get_predictor_directory.
 };
+
+// Returns the only directory in which the worker's predictor may write. The host deletes it when the worker exits.
+Path get_predictor_directory(const WorkerLaunch& launch);
 
 // Call it while the worker has one thread and has loaded no strategy. The predictor shares what their template has
 // prepared, such as Python's libraries.

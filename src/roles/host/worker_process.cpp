@@ -183,7 +183,7 @@ class Worker {
       source = open_prediction_stream(store_, stream_);
     } else if (predictor_) {
       source = start_predictor({launch_.config, path_, launch_.shape, launch_.key, launch_.builds_directory,
-                                launch_.host_index, launch_.strategy_count},
+                                launch_.host_index, launch_.strategy_count, get_predictor_directory(launch_)},
                                std::move(*predictor_), get_page(), std::move(predictor_page_file_));
     }
     return source ? std::make_unique<PredictionReader>(launch_.config, slices_, std::move(source)) : nullptr;

@@ -1,10 +1,12 @@
 """When a predictor starts, from which state, and what it may do."""
 
 import select
+import signal
 import socket
 
 import pytest
-from harness import digest_exports, generate_tape, read_status, read_summary, read_verdicts, run_spec
+from harness import (digest_exports, finish_program, generate_tape, read_status, read_summary, read_verdicts,
+                     run_program, run_spec, start_program, wait_until, write_spec)
 from python_strategies import write_strategies
 
 SETTINGS = "cluster.slice_messages = 500\ncluster.checkpoint_slices = 2\n"
@@ -59,6 +61,18 @@ def test_private_files_are_allowed_and_discarded(tmp_path, tape, expected_digest
     assert {path.name for path in run.glob("**/logs/day/*")} == {"sim", "live", "replay"}
     assert list(run.glob("predictors/*")) == []
     assert digest_exports(run) == expected_digests
+
+
+def test_deleting_a_stopped_run_deletes_the_files_of_its_predictors(tmp_path, tape):
+    text = write_strategies(tmp_path, {"buyer": BUYER.format(action='open("notes", "w").close(); time.sleep(60)')})
+    spec, _ = write_spec(tmp_path, tape, SETTINGS + PREDICTOR + text)
+    run = tmp_path / "runs" / "stopped"
+    launcher = start_program("run", spec, "--output", run)
+    wait_until(lambda: list(run.glob("predictors/**/notes")))
+    launcher.send_signal(signal.SIGTERM)
+    finish_program(launcher, 3)
+    run_program("runs", run.parent, "--delete-older-than", 0)
+    assert not run.exists()
 
 
 @pytest.mark.parametrize("action", [

@@ -165,6 +165,8 @@ def test_host_with_predictors_drops_the_books_of_departed_sessions(network, tape
     assert [strategy["live_vs_replay"]["verdict"] for strategy in (first, second)] == ["identical", "strategy"]
     assert "halt" not in second["live"] and "halt" not in second["sim"]
     assert digest_exports(run.directory)["feed"] == expected_digests["feed"]
+    assert list(network.directory.glob("data*/*/predictors")) != []
+    assert list(network.directory.glob("data*/*/predictors/*")) == []
 
 
 def test_replicas_of_a_group_are_in_different_zones(network, tape, strategy_file):
