@@ -18,8 +18,15 @@ REPEAT_COUNT = 3
 BACKTEST_MESSAGE_COUNT = 20_000_000
 SMALL_MESSAGE_COUNT = 10_000
 NIGHT_SCALE = 0.04
+ONE_CORE = ["taskset", "--cpu-list", "0"]
 
 Arguments = Sequence[str | Path]
+
+
+def has_command(program: Path, arguments: Arguments) -> bool:
+    usage = subprocess.run([program, *arguments, "--help"], capture_output=True, text=True).stdout
+    options = (str(argument).partition("=")[0] for argument in arguments if str(argument).startswith("--"))
+    return all(text in usage for text in (f"Usage: lomond {arguments[0]}", *options))
 
 
 class CommandTimer:
@@ -31,12 +38,11 @@ class CommandTimer:
             program_directory.mkdir(exist_ok=True)
 
     def time_command(self, label: str, arguments: Arguments, expected_status: int = 0, prefix: Arguments = ()) -> None:
-        """Deletes the directory `output` before each repetition, and skips a program that lacks the command."""
+        """Deletes `output` before each repetition, and skips a program that lacks the command."""
         samples: dict[Path, list[tuple[float, float, int]]] = {
-            program: [] for program in self.directories
-            if f"\n  {arguments[0]} " in subprocess.check_output([program, "--help"], text=True)}
+            program: [] for program in self.directories if has_command(program, arguments)}
         for program in [*samples] * REPEAT_COUNT:
-            shutil.rmtree(self.directories[program] / "output", ignore_errors=True)
+            subprocess.run(["rm", "-rf", self.directories[program] / "output"], check=True)
             start_time = time.monotonic()
             with subprocess.Popen([*prefix, program, *arguments], cwd=self.directories[program],
                                   stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
@@ -69,7 +75,7 @@ def time_night_commands(timer: CommandTimer, directory: Path, seed: int) -> None
     for command in ("replay run:live --strategy=busiest", "export run:live --stream=feed --format=raw",
                     "export run:live --stream=reports --format=jsonl",
                     "export run:live --stream=inputs --format=csv --strategy=busiest",
-                    "bundle run --strategy=busiest --output=output/busiest.bundle", "verify run", "status run",
+                    "bundle run --strategy=busiest --output=output", "verify run", "status run",
                     "portfolio run:live", "profile run"):
         timer.time_command(command, command.split())
 
@@ -79,9 +85,12 @@ def time_backtests(timer: CommandTimer, directory: Path, seed: int) -> None:
     for instrument_count, symbols in cases:
         tape = generate_tape(directory / "day.itch", BACKTEST_MESSAGE_COUNT, seed, instrument_count=instrument_count)
         spec = write_spec(tape, seed, [], [Strategy("quoter", "market_maker", symbols, {})])
-        for cores, prefix in (("one core", "taskset --cpu-list 0"), ("all cores", "")):
-            timer.time_command(f"backtest, {symbols} of {instrument_count} instruments, {cores}",
-                               ["backtest", spec, "--output=output"], prefix=prefix.split())
+        label, arguments = f"backtest, {symbols} of {instrument_count}", ["backtest", str(spec), "--output=output"]
+        timer.time_command(f"{label}, all cores", arguments)
+        timer.time_command(f"{label}, one core", arguments, prefix=ONE_CORE)
+        source = (timer.directories[PROGRAM.resolve()] / "output").rename(directory / "source")
+        timer.time_command(f"{label}, one core, --feed-from", [*arguments, f"--feed-from={source}"], prefix=ONE_CORE)
+        shutil.rmtree(source)
 
 
 def time_small_runs(timer: CommandTimer, directory: Path, seed: int) -> None:

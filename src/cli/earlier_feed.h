@@ -1,4 +1,4 @@
-// `lomond run --feed-from DIR`. The run's spec then names that directory as its tape.
+// The option `--feed-from DIR`. The run's spec then names that directory as its tape.
 #pragma once
 
 #include "cli/spec_arguments.h"
@@ -26,15 +26,21 @@ inline RunArchive open_earlier_feed(const Path& directory) {
   return run;
 }
 
-// As load_checked_spec, with the earlier run's feed in place of the tape.
-inline RunSpec load_spec_with_earlier_feed(Arguments arguments) {
+inline CommandOption get_earlier_feed_option() {
+  return {"--feed-from", OptionKind::kOptional, "DIR",
+          "Copy the strategies' instruments from the journal of this run, instead of reading the tape"};
+}
+
+// As load_checked_spec. With the option, the earlier run's feed replaces the tape.
+inline RunSpec load_spec_with_feed(Arguments arguments, RunKind kind) {
+  if (!arguments.has_option("--feed-from")) return load_checked_spec(arguments, kind);
   if (arguments.has_option("--tape")) throw InputError("--tape and --feed-from exclude each other");
   const Path directory = std::filesystem::weakly_canonical(arguments.get_text("--feed-from"));
   if (directory == std::filesystem::weakly_canonical(arguments.get_text("--output")))
     throw InputError("--feed-from and --output both name {}", directory.string());
   const RunArchive earlier_run = open_earlier_feed(directory);
   arguments.values.at("--tape") = {directory.string()};
-  RunSpec spec = load_checked_spec(arguments, RunKind::kParity);
+  RunSpec spec = load_checked_spec(arguments, kind);
   if (spec.clock == ClockMode::kWall)
     throw InputError("--feed-from needs virtual time, and the spec has clock = \"wall\"");
   reject_strategies(spec, find_feed_errors(spec, *earlier_run.open_store()));

@@ -209,8 +209,7 @@ ExitStatus run_parity_job(const Arguments& arguments) {
   const Path cluster_file = get_cluster_file(arguments);
   // The check of the spec starts threads, and its strategies may use the machine's network.
   const auto private_network = cluster_file.empty() ? std::make_optional<PrivateNetwork>() : std::nullopt;
-  RunSpec spec = arguments.has_option("--feed-from") ? load_spec_with_earlier_feed(arguments)
-                                                     : load_checked_spec(arguments, RunKind::kParity);
+  RunSpec spec = load_spec_with_feed(arguments, RunKind::kParity);
   if (arguments.has_option("--predict-from")) {
     spec.cluster.prediction_directory = find_prediction_directory(arguments.get_text("--predict-from"));
   }
@@ -231,7 +230,7 @@ ExitStatus run_parity_job(const Arguments& arguments) {
 }
 
 ExitStatus run_backtest_job(const Arguments& arguments) {
-  RunSpec spec = load_checked_spec(arguments, RunKind::kBacktest);
+  RunSpec spec = load_spec_with_feed(arguments, RunKind::kBacktest);
   if (spec.cluster.slice_messages == 0) spec.cluster.slice_messages = kBacktestSliceMessages;
   apply_default_shape(spec);
   auto archive = create_or_resume_run(arguments, RunKind::kBacktest, spec);
@@ -251,8 +250,7 @@ std::vector<CommandOption> get_run_options() {
   std::vector<CommandOption> options = add_spec_options(get_cluster_options());
   options.push_back({"--previous", OptionKind::kOptional, "DIR",
                      "Mark each verdict and limit breach as new, unchanged or fixed since this run"});
-  options.push_back({"--feed-from", OptionKind::kOptional, "DIR",
-                     "Copy the strategies' instruments from the journal of this run, instead of reading the tape"});
+  options.push_back(get_earlier_feed_option());
   options.push_back({"--predict-from", OptionKind::kOptional, "DIR",
                      "Run faster while strategies repeat their orders of this run. It changes no result"});
   options.push_back({"--timeout", OptionKind::kOptional, "DURATION",
@@ -272,7 +270,7 @@ const CommandRegistration kBacktest({
     .name = "backtest",
     .description = "Run the sim path alone, without a cluster or a replicated journal",
     .example = "lomond backtest night.toml --strategy aapl-quoter --output backtest",
-    .options = add_spec_options({}),
+    .options = add_spec_options({get_earlier_feed_option()}),
     .run = run_backtest_job,
 });
 

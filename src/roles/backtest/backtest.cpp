@@ -12,12 +12,15 @@
 #include "base/diagnostic.h"
 #include "base/log.h"
 #include "base/parallel.h"
+#include "book/selection_union.h"
 #include "cluster/supervisor/strategy_limits.h"
 #include "feed/sequencer/sequencer.h"
+#include "feed/storage/journal_chunk_source.h"
 #include "feed/storage/journal_slice_source.h"
 #include "io/process.h"
 #include "journal/directory/directory_store.h"
 #include "roles/host/failure_tracker.h"
+#include "run_store/open_run.h"
 #include "runtime/strategy/error_recording.h"
 #include "runtime/strategy/heap_fill.h"
 #include "runtime/stream/halt_error.h"
@@ -96,11 +99,21 @@ class BacktestJob {
   BacktestResult result_ = BacktestResult::kNone;
 };
 
+// Returns the uncompressed size of the tape whose whole feed is in `store`.
+std::uintmax_t read_tape_size(JournalStore& store) {
+  for (JournalChunkSource source(store, ReadMode::kCommitted);;) {
+    if (const SliceManifest& manifest = source.require_manifest(); manifest.info.is_last) return manifest.tape_offset;
+  }
+}
+
 void write_feed(const RunArchive& archive) {
   const RunSpec& spec = archive.get_spec();
   std::filesystem::remove_all(archive.get_journal_directory());
   claim_local_journal(archive.get_journal_directory(), archive.get_record().get_journal_identity());
-  const bool is_small = std::filesystem::file_size(spec.tape_path) <= kMaxUncompressedTapeSize;
+  const auto earlier_run = is_run_directory(spec.tape_path) ? std::optional(open_run(spec.tape_path)) : std::nullopt;
+  const auto earlier_store = earlier_run ? earlier_run->open_store() : nullptr;
+  const bool is_small = (earlier_store ? read_tape_size(*earlier_store) : std::filesystem::file_size(spec.tape_path)) <=
+                        kMaxUncompressedTapeSize;
   run_sequencer(*create_local_journal(archive.get_journal_directory()),
                 {.tape_path = spec.tape_path,
                  .slice_messages = spec.cluster.slice_messages,
@@ -108,7 +121,10 @@ void write_feed(const RunArchive& archive) {
                  .thread_count = std::min<std::size_t>(get_core_count(), 8),
                  .end_time = spec.get_clock_config().end_time,
                  .compression = is_small ? ChunkCompression::kNone : ChunkCompression::kByInstrument,
-                 .max_chunk_size = kBacktestChunkSize});
+                 .max_chunk_size = kBacktestChunkSize,
+                 .earlier_store = earlier_store.get(),
+                 .selection = unite_selections(
+                     spec.strategies, [](const StrategySpec& strategy) { return strategy.sim.strategy.symbols; })});
 }
 
 std::string run_strategies(const RunArchive& archive) {

@@ -1,4 +1,4 @@
-"""`lomond run --feed-from` takes the strategies' instruments from an earlier run."""
+"""`--feed-from` takes the strategies' instruments from an earlier run."""
 
 import shutil
 
@@ -30,8 +30,8 @@ def night(tmp_path_factory, tape):
     return run_spec(tmp_path_factory.mktemp("night"), tape, SETTINGS + STRATEGIES + OTHER_STRATEGY)
 
 
-def export_sessions(run):
-    return [export_stream(run, "live", stream, name) for name in ("market_maker", "momentum")
+def export_sessions(run, path="live"):
+    return [export_stream(run, path, stream, name) for name in ("market_maker", "momentum")
             for stream in ("feed", "reports")]
 
 
@@ -49,13 +49,27 @@ def test_rerun_equals_the_night_despite_kills_and_outlives_its_source(tmp_path, 
     run_program("diff", f"{night}:live", f"{rerun}:live", "--strategy", "momentum")
 
 
-def test_copy_supplies_only_its_own_symbols(tmp_path, night):
+@pytest.mark.parametrize("source_command", ["run", "backtest"])
+def test_backtest_equals_that_of_the_tape_and_outlives_its_source(tmp_path, tape, source_command):
+    source = run_spec(tmp_path, tape, SETTINGS + OTHER_STRATEGY, name="source", command=source_command)
+    expected = run_spec(tmp_path, tape, SETTINGS + STRATEGIES, name="expected", command="backtest")
+    copy = run_spec(tmp_path, MISSING_TAPE, SETTINGS + STRATEGIES, "--feed-from", source, command="backtest")
+    shutil.rmtree(source)
+    assert export_sessions(copy, "sim") == export_sessions(expected, "sim")
+    assert len(export_stream(copy, "sim", "feed")) < 0.8 * len(export_stream(expected, "sim", "feed"))
+    run_program("verify", copy)
+    run_program("diff", f"{expected}:sim", f"{copy}:sim")
+    run_program("replay", f"{copy}:sim", "--strategy", "momentum")
+
+
+@pytest.mark.parametrize("command", ["run", "backtest"])
+def test_copy_supplies_only_its_own_symbols(tmp_path, night, command):
     copy = run_spec(tmp_path, MISSING_TAPE, SETTINGS + STRATEGIES, "--feed-from", night, name="copy")
     second_copy = run_spec(tmp_path, MISSING_TAPE, SETTINGS + STRATEGIES, "--feed-from", copy, name="second")
     assert export_sessions(second_copy) == export_sessions(night)
     for name, text in (("other", OTHER_STRATEGY), ("all", '[[strategy]]\ntype = "twap"\n')):
         spec, output_directory = write_spec(tmp_path, MISSING_TAPE, text, name)
-        result = run_program("run", spec, "--output", output_directory, "--feed-from", copy, expected_status=2)
+        result = run_program(command, spec, "--output", output_directory, "--feed-from", copy, expected_status=2)
         assert "lacks the symbol" in result.stderr
 
 
@@ -64,9 +78,10 @@ def test_copy_supplies_only_its_own_symbols(tmp_path, night):
     (OTHER_STRATEGY + 'start_time = "23:00"', [], "the tape ends at"),
     ('clock = "wall"\n' + OTHER_STRATEGY, [], "needs virtual time"),
     (OTHER_STRATEGY, ["--tape", MISSING_TAPE], "exclude each other")])
-def test_invalid_spec_is_refused_before_the_run(tmp_path, night, text, options, expected_message):
+@pytest.mark.parametrize("command", ["run", "backtest"])
+def test_invalid_spec_is_refused_before_the_run(tmp_path, night, command, text, options, expected_message):
     spec, output_directory = write_spec(tmp_path, MISSING_TAPE, text)
-    result = run_program("run", spec, "--output", output_directory, "--feed-from", night, *options, expected_status=2)
+    result = run_program(command, spec, "--output", output_directory, "--feed-from", night, *options, expected_status=2)
     assert expected_message in result.stderr and not output_directory.exists()
 
 
