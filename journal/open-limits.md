@@ -20,6 +20,8 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 | An order that arrives after the seal has no report | `test_order_that_arrives_after_the_seal_is_rejected` | [None: the venue has to end](bugs/venue/orders-unanswered-at-the-seal.md). The order has no effect |
 | After a crash, two intact replicas need `--abandon-disk` | `test_crashed_run_resumes_on_two_intact_replicas` | [No safe fix exists](bugs/journal/lost-disk-needed-consent.md) |
 | A callback reads the original of a file that the constructor has read from its own location, by an absolute path that no text of the snapshot has | `test_compressed_absolute_path_in_a_callback_gives_the_snapshot` | Only [a listener for every strategy with data](decisions/session-interception.md#which-strategies-get-the-listener), which would spread the next fault |
+| A restore that stops inside its last file counts as an old backup | `test_restore_that_stops_inside_its_last_file_does_not_end_the_refusal` | None: [it can equal a complete one](bugs/journal/interrupted-restore-ended-refusal.md) |
+| Retention leaves replicas if their machines' names now mean other hosts | `test_retention_reports_replicas_whose_machine_names_mean_other_hosts` | Store an identity for each data directory. [The bug](bugs/journal/rewritten-cluster-file-hid-replicas.md) costs only disk space |
 | A signal without `SA_RESTART` fails a path lookup that waits for the listener | `test_signal_does_not_interrupt_a_path_lookup` | None: the kernel's wait is interruptible until the listener has received the call |
 | A seed from the date goes unnoticed beside a process, a connection, an outside write or a `stat` of data | `test_seed_from_the_date_is_a_divergence_beside_other_calls` | [Keep the shift across `fork` and `execve`](decisions/shifted-clock.md). The other three meet the real time |
 | An exit handler of a replay that sleeps until a callback's deadline is killed | `test_exit_handler_reaches_the_deadline_of_a_callback` | Keep the shift in the destructor. That would write a false date to outside logs, because no restart can follow the seal |
@@ -28,8 +30,6 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 
 | Limit | Reason | Most promising fix |
 |---|---|---|
-| A restore that stops inside its last file counts as an old backup | No fix is possible: [it can equal a complete one](bugs/journal/interrupted-restore-ended-refusal.md) | |
-| Retention leaves replicas if their machines' names now mean other hosts | It costs only disk space. See [the bug](bugs/journal/rewritten-cluster-file-hid-replicas.md) | Store an identity for each data directory |
 | A predictor acts on unsaved inputs | No fix is possible, since running ahead of the commits is its purpose. It is off by default, it is denied sockets and outside files, and the paths check each order that it predicts | |
 | `backtest` acts on unsaved inputs | Scope: it has one copy, and says that it is outside P2. Each session is flushed with its seal, before its result is reported. The `sim` path of `run` keeps P2 | |
 | Three local replicas share a disk | Scope: one output directory has one disk. A cluster file separates them | |

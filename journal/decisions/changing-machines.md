@@ -53,6 +53,5 @@ A planned departure showed as one restart for each engine, replica and `replay` 
 - Files that strategies wrote stay on the leaving machine.
 - A machine that only restarts, as for an upgrade, hands over too. The second copy stays until the run is deleted.
 - The copies share the 25 s and the network with the handover of running runs. Their speed was not measured at a full night's size.
-- A verdict whose machine leaves is repeated by the launcher after the run, instead of on another machine at once.
 - New roles, addresses or zones of a known machine need a resume.
 - A machine that leaves while no launcher runs cannot be replaced by a new one, because only a launcher reads the file.

@@ -43,7 +43,7 @@ new one has subscribed. Its machine drops those addresses before the new replica
 | A replay or check | It may have read lost commits | It restarts at once, as before. It no longer reads a relay's memory, which may have such commits too |
 | The coordinator, with multicast | A successor's window may move back | It keeps running. A successor that finds its stream unconfirmed fails, and any new assignment restarts the engines and `live` hosts |
 | A staged record | The stream may reach its index again | A session that may have lost records clears it |
-| The portfolio | It stopped following, which delayed a full night by 33 s | It starts again at once |
+| The portfolio | It stopped following, which delayed a full night by 33 s | It [reads the affected sessions again](#the-portfolio-after-a-rebuild) |
 
 ## When to rebuild
 
@@ -68,6 +68,24 @@ The simulation of the control plane now checks that no stream of an announced st
 recomputed strategy gets its final verdicts while the other is still held. The gain on separate machines is not measured.
 
 A launcher that [missed a whole rebuild](unseen-rebuilds.md) discards its verdicts too.
+
+At first, only a host with a later assignment could prove a seal, so a finished session waited for the last session of its host. A seal that carried its writer's confirmation was proposed, but a finished session has no writer.
+Instead the host looks for each seal again, through new connections, once its machine has dropped the abandoned replicas' addresses. Its report carries that rebuild's version.
+
+The launcher chose a verdict's machine once, so the 23 verdicts that were running on leaving machines were repeated after the run. A task now follows the configuration, and moves as soon as its machine leaves or is lost.
+
+## The portfolio after a rebuild
+
+Its analysis started again at every rebuild, which late in a full night would have delayed the command by an estimated three minutes.
+
+| Option | Consequence |
+|---|---|
+| Subtract the affected sessions' contribution | There is none of their own: shared liquidity and self-crosses depend on all sessions of an instrument |
+| Compare each extent's digest at the last record that was read | One read per extent, but a recomputed stream divides the same entries into other records, so every group without a survivor would fail it |
+| Return to a checkpoint of the analysis | It needs copies of all books and ledgers, and a group without a survivor may change the first event |
+| **Read each affected session again, and compare a hash of the events that the analysis has taken** | Built. It needs no books. Only a nondeterministic strategy that was really recomputed starts the analysis again |
+
+The analysis now ends with the run, because a rebuild can follow the last `live` seal. The feed's readers continue, as those of the hosts do.
 
 ## On separate machines
 
@@ -106,8 +124,7 @@ Six runs that lost 3 of 7 workers all finished, one through a new launch. At `--
 ## Not built
 
 - A follower that checks the survivor against what it has read. It would spare the replays of living writers their restart.
-- A session whose host outlives a rebuild gets its verdict only after all sessions of that host have ended, and the host has restarted. A seal that carried the writer's confirmation would remove that wait.
-- The portfolio's analysis starts again at every rebuild, so a late one delays the command's end, by an estimated three minutes at most on a full night. Continuing it would need proof that it has read no replaced record.
+- A session that has lost its seal, and whose host outlives the rebuild, is sealed again only after the last session of that host.
 - A wall-clock run or a served venue does not rebuild a group when it resumes, or when one machine is lost and a peer only restarts.
 
 An earlier note here said that the sessions of a later batch report `recomputed_from_event = 0` in a rebuilt group. That cannot happen: only local runs have batches, they rebuild no group, and a run cannot resume as the other kind.

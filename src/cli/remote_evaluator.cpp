@@ -28,6 +28,23 @@ struct VerdictRequest {
 
 }  // namespace
 
+void RemoteEvaluator::follow_configuration(const LaunchSetup& setup, const Configuration& configuration) {
+  const auto has_departed = [&](MachineIndex machine) {
+    return configuration.machines[machine].exclusion >= Exclusion::kLeaving;
+  };
+  const std::scoped_lock lock(machine_mutex_);
+  departed_machines_.clear();
+  host_machines_.clear();
+  for (MachineIndex machine = 0; machine < configuration.machines.size(); ++machine) {
+    if (has_departed(machine)) departed_machines_.insert(setup.machines[machine].name);
+  }
+  for (NodeIndex index = 0; index < configuration.nodes.size(); ++index) {
+    const MachineIndex machine = configuration.nodes[index].machine;
+    if (machine != kNoMachine && !has_departed(machine) && configuration.get_spec(setup, index).role == Role::kHost)
+      host_machines_.push_back(setup.machines[machine].name);
+  }
+}
+
 // The feed is checked once, while the first tasks run. Each would otherwise read all manifests, and ask the replicas
 // about each of its partitions.
 StrategyResult RemoteEvaluator::evaluate_on_machine(const std::string& machine_name, std::size_t strategy_index,
@@ -60,6 +77,12 @@ bool RemoteEvaluator::is_feed_intact(const RunReader& run) {
   return is_feed_intact_;
 }
 
+std::string RemoteEvaluator::choose_machine(const std::string& preferred_name, std::size_t strategy_index) const {
+  const std::scoped_lock lock(machine_mutex_);
+  if (!departed_machines_.contains(preferred_name) || host_machines_.empty()) return preferred_name;
+  return host_machines_[strategy_index % host_machines_.size()];
+}
+
 MachineSpec RemoteEvaluator::find_machine(const std::string& name) const {
   std::vector<MachineSpec> machines = cluster_.machines;
   // The machine may have been added during the run.
@@ -78,9 +101,8 @@ std::shared_ptr<const RemoteJournal> RemoteEvaluator::open_journal() {
   return journal_;
 }
 
-StrategyResult RemoteEvaluator::run_task(const std::string& machine_name, std::size_t strategy_index,
+StrategyResult RemoteEvaluator::run_task(std::string machine_name, std::size_t strategy_index,
                                          const RunContents& contents, bool is_feed_checked) {
-  const std::shared_ptr<const RemoteJournal> journal = open_journal();
   const RunRecord& record = archive_.get_record();
   VerdictRequest request{.contents = contents,
                          .is_feed_checked = is_feed_checked,
@@ -90,15 +112,22 @@ StrategyResult RemoteEvaluator::run_task(const std::string& machine_name, std::s
                          .timeouts = {record.spec.cluster.failure_timeout, kThirdReplicaTimeout},
                          .groups = record.spec.cluster.get_stream_groups()};
   if (previous_ != nullptr) request.previous = previous_->select_strategy(request.strategy.sim.strategy.name);
-  const MachineSpec machine = find_machine(machine_name);
-  journal->wait_for_groups();
   for (;;) {
+    const std::shared_ptr<const RemoteJournal> journal = open_journal();
+    journal->wait_for_groups();
     // The task does not learn that a server has started or failed since, so each such change restarts it.
     request.servers = journal->get_statuses();
-    const std::optional<Bytes> output = run_remote_task(
-        machine, cluster_.secret, {kVerdictTaskCommand, record.run_id, encode_value(request)},
-        record.spec.cluster.failure_timeout, [&] { return journal->get_statuses() != request.servers; });
-    if (output) return decode_value<StrategyResult>(*output);
+    machine_name = choose_machine(machine_name, strategy_index);
+    const auto is_outdated = [&] {
+      return journal->get_statuses() != request.servers || choose_machine(machine_name, strategy_index) != machine_name;
+    };
+    const std::optional<Bytes> output = run_remote_task(find_machine(machine_name), cluster_.secret,
+                                                        {kVerdictTaskCommand, record.run_id, encode_value(request)},
+                                                        record.spec.cluster.failure_timeout, is_outdated);
+    if (!output) continue;
+    auto result = decode_value<StrategyResult>(*output);
+    // The replicas that it could not read may have moved.
+    if (!result.has_read_error || open_journal() == journal) return result;
   }
 }
 

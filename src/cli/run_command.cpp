@@ -129,6 +129,7 @@ class ParityJob {
     }};
     observer.on_seals_revoked = [this] { evaluator_.discard_results(); };
     observer.on_configuration = [this](const Deployment& deployment) {
+      remote_evaluator_.follow_configuration(deployment.get_launch_plan().setup, deployment.get_configuration());
       // A batch has only some of the sessions.
       if (!layout_.batch) follow_portfolio(deployment);
       // A cluster's first verdicts come early anyway. On the wall clock, the load would change the delays of `live`.
@@ -145,9 +146,13 @@ class ParityJob {
     std::vector<Endpoint> replicas;
     for (NodeIndex index = 0; index < count_replicas(deployment.get_launch_plan().setup); ++index)
       replicas.push_back(deployment.get_address(index)[0]);
-    const AssignmentNumber rebuild_version = configuration.last_rebuild_version;
-    if (rebuild_version > 0 || std::ranges::count(replicas, 0, &Endpoint::port) < std::ssize(replicas))
-      firm_evaluator_.follow_replicas(deployment.get_run_key(), std::move(replicas), rebuild_version);
+    RebuildVersions versions;
+    for (const auto& [session, version] : configuration.session_rebuilds) {
+      if (session.path == SessionPath::kLive) versions[get_stream(archive_.get_spec(), session)] = version;
+    }
+    if (configuration.last_rebuild_version > 0 ||
+        std::ranges::count(replicas, 0, &Endpoint::port) < std::ssize(replicas))
+      firm_evaluator_.follow_replicas(deployment.get_run_key(), std::move(replicas), versions);
   }
 
   void evaluate_run() {

@@ -36,35 +36,32 @@ FirmOutcome evaluate_firm(const RunArchive& archive) {
 }
 
 void FirmEvaluator::follow_replicas(const SecretKey& key, std::vector<Endpoint> replicas,
-                                    std::uint32_t rebuild_version) {
+                                    const RebuildVersions& versions) {
   const RunSpec& spec = archive_.get_spec();
   // On the wall clock, its load would become part of the delays that `live` records.
   if (has_stopped_ || spec.clock == ClockMode::kWall || (!has_firm_limits(archive_) && spec.strategies.size() < 2))
     return;
-  const bool has_lost_records = std::exchange(rebuild_version_, rebuild_version) != rebuild_version;
-  if (!analyses_.empty() && !has_lost_records) return analyses_.back().follower.set_replicas(std::move(replicas));
-  if (!analyses_.empty()) analyses_.back().follower.leave_replicas(std::nullopt);
-  Analysis& analysis = analyses_.emplace_back(spec.cluster, key);
-  analysis.follower.set_replicas(std::move(replicas));
+  if (follower_) return follower_->set_replicas(std::move(replicas), versions);
+  follower_.emplace(spec.cluster, key).set_replicas(std::move(replicas), versions);
   RunArchive running_run = archive_;
-  running_run.set_store_opener([&analysis] { return analysis.follower.open_store(); });
-  analysis.portfolio = std::async(std::launch::async, [running_run] {
+  running_run.set_store_opener([this] { return follower_->open_store(); });
+  portfolio_ = std::async(std::launch::async, [this, running_run] {
     set_thread_class(ThreadClass::kBulk);
     return analyze_running_portfolio(RunReader(running_run), "live", running_run.get_spec().firm_limits,
-                                     std::min(get_core_count(), kMaxFollowingThreadCount));
+                                     std::min(get_core_count(), kMaxFollowingThreadCount), *follower_);
   });
 }
 
 void FirmEvaluator::stop_following() {
-  if (std::exchange(has_stopped_, true) || analyses_.empty()) return;
-  analyses_.back().follower.leave_replicas(std::nullopt);
+  if (std::exchange(has_stopped_, true) || !follower_) return;
+  follower_->leave_replicas(std::nullopt);
 }
 
 FirmOutcome FirmEvaluator::finish_evaluation(const RunArchive& finished_run) {
-  if (std::exchange(has_stopped_, true) || analyses_.empty()) return evaluate_firm(finished_run);
-  analyses_.back().follower.leave_replicas(finished_run);
+  if (std::exchange(has_stopped_, true) || !follower_) return evaluate_firm(finished_run);
+  follower_->leave_replicas(finished_run);
   try {
-    const FirmPortfolio portfolio = analyses_.back().portfolio.get();
+    const FirmPortfolio portfolio = portfolio_.get();
     RunReader(finished_run).check_tape_hash();
     return make_outcome(portfolio);
   } catch (const Error& error) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <future>
-#include <list>
 
 #include "parity/report/run_outcome.h"
 #include "portfolio/firm_ledger.h"
@@ -22,25 +21,18 @@ class FirmEvaluator {
   FirmEvaluator& operator=(const FirmEvaluator&) = delete;
   ~FirmEvaluator() { stop_following(); }
 
-  // The first call starts the analysis. Later ones tell it where the replicas have moved. It starts again when
-  // rebuild_version changes, because the journal may have lost records that it has read.
-  void follow_replicas(const SecretKey& key, std::vector<Endpoint> replicas, std::uint32_t rebuild_version);
+  // The first call starts the analysis. Later ones tell it where the replicas have moved, and which sessions it must
+  // read again.
+  void follow_replicas(const SecretKey& key, std::vector<Endpoint> replicas, const RebuildVersions& versions);
   // As evaluate_firm. It starts again if the analysis has failed.
   FirmOutcome finish_evaluation(const RunArchive& finished_run);
 
  private:
-  struct Analysis {
-    Analysis(const ClusterShape& shape, const SecretKey& key) : follower(shape, key) {}
-
-    JournalFollower follower;
-    std::future<FirmPortfolio> portfolio;
-  };
-
   void stop_following();
 
   const RunArchive& archive_;
-  std::list<Analysis> analyses_;  // All but the last have been stopped, and no caller waits for their threads.
-  std::uint32_t rebuild_version_ = 0;
+  std::optional<JournalFollower> follower_;
+  std::future<FirmPortfolio> portfolio_;
   bool has_stopped_ = false;
 };
 

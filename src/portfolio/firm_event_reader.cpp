@@ -1,8 +1,16 @@
 #include "portfolio/firm_event_reader.h"
 
+#include "base/hash.h"
 #include "parity/stored_run/session_coverage.h"
 
 namespace lomond {
+
+std::uint64_t FirmEvent::compute_hash(std::uint64_t seed) const {
+  const auto add_fields = [&](auto... fields) { ((seed = mix_bits(seed + static_cast<std::uint64_t>(fields))), ...); };
+  add_fields(time, arrival_time, client_order_id, report_sequence, symbol.get_bits(), limit_price, price, shares, kind,
+             side, liquidity_flag, can_rest);
+  return seed;
+}
 
 FirmEventReader::FirmEventReader(JournalStore& store, std::string stream, std::uint32_t strategy_index, bool is_running)
     : stream_(std::move(stream)),

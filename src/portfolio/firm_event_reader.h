@@ -39,6 +39,7 @@ struct FirmEvent {
   bool can_rest = false;
 
   Quantity get_signed_shares() const { return side == Side::kBuy ? Quantity{shares} : -Quantity{shares}; }
+  std::uint64_t compute_hash(std::uint64_t seed) const;
 };
 
 // It has the reports that `export` has. Members throw Error if the stream is damaged or has no end.

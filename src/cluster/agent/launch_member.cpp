@@ -175,6 +175,7 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
     if (node.ports) startable_nodes.push_back(index);
   }
   table.set_window_holders(is_window_holder);
+  table.rebuild_version = configuration.last_rebuild_version;
   update_memory_share();
   for (const NodeIndex index : startable_nodes) runner_->start_node(index);
 }

@@ -220,24 +220,7 @@ class Launcher {
     }
     if (!configuration_.is_tape_journalled) return;
     for (const std::uint32_t index : seals_.take_sealed_strategies())
-      observer_.on_strategy_sealed(index, setup_.machines[choose_verdict_machine(index)].name);
-  }
-
-  // A verdict on a lost machine would wait for failure_timeout, and then for the end of the run.
-  MachineIndex choose_verdict_machine(std::uint32_t strategy_index) const {
-    const auto is_usable = [this](MachineIndex machine) {
-      return machine < configuration_.machines.size() &&
-             configuration_.machines[machine].exclusion < Exclusion::kLeaving;
-    };
-    const MachineIndex sealing_machine = sealing_machines_.at(strategy_index);
-    if (is_usable(sealing_machine)) return sealing_machine;
-    // Only a host's machine is known to load strategies.
-    std::vector<MachineIndex> machines;
-    for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
-      const MachineIndex machine = configuration_.nodes[index].machine;
-      if (is_usable(machine) && configuration_.get_spec(setup_, index).role == Role::kHost) machines.push_back(machine);
-    }
-    return machines.empty() ? sealing_machine : machines[strategy_index % machines.size()];
+      observer_.on_strategy_sealed(index, setup_.machines[sealing_machines_.at(index)].name);
   }
 
   void announce_readiness() {

@@ -12,8 +12,8 @@ struct RunObserver {
   std::function<void(const Deployment&)> on_configuration = [](const Deployment&) {};
   // When every node has been ready, and again whenever a node has moved.
   std::function<void(const Deployment&)> on_ready;
-  // Once per strategy, after its sessions, its checks and the feed are sealed. machine_name should compute its
-  // verdicts: the last of its sessions ended there, unless that machine has left.
+  // Once per strategy, after its sessions, its checks and the feed are sealed. The last of its sessions ended on
+  // machine_name.
   std::function<void(std::size_t strategy_index, const std::string& machine_name)> on_strategy_sealed =
       [](std::size_t, const std::string&) {};
   // After each rebuild of a journal group, which may have lost sealed streams. It revokes all earlier calls of

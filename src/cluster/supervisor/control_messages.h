@@ -56,6 +56,11 @@ struct SessionMeasurement {
   HopLatencies hop_latencies;
 };
 
+struct SessionSeal {
+  SessionAssignment session;
+  AssignmentNumber version = 0;  // The journal had the seal after every rebuild up to this configuration.
+};
+
 // It limits the resolution of the stalls in a run's status.
 inline constexpr Duration kSessionPositionInterval = 250 * kMillisecond;
 
@@ -80,8 +85,8 @@ struct NodeStatus {
   HopLatencies hop_latencies;                       // Likewise, without those of the sessions.
   std::vector<std::string> warnings;                // Likewise. The launcher prints them.
 
-  std::vector<SessionAssignment> sealed_sessions;  // Since the previous status.
-  std::vector<Suspension> suspensions;             // Since the process started.
+  std::vector<SessionSeal> sealed_sessions;  // Since the previous status.
+  std::vector<Suspension> suspensions;       // Since the process started.
   std::vector<HandoverStatus> handovers;
 
   Duration get_disk_wait() const {

@@ -24,7 +24,8 @@ struct NodeTable {
   std::array<WriterAssignment, kMaxNodeCount> assignments;  // Of this machine's nodes. Constant while the node runs.
   std::array<std::atomic<bool>, kMaxStrategyCount> is_suspended;
   std::atomic<bool> has_rebuilt_group;
-  std::atomic<bool> needs_last_window;  // The coordinator's subscribers have outlived a rebuild of its group.
+  std::atomic<AssignmentNumber> rebuild_version;  // `endpoints` has no replica that this or an earlier one abandoned.
+  std::atomic<bool> needs_last_window;            // The coordinator's subscribers have outlived a rebuild of its group.
   std::array<std::atomic<bool>, kMaxNodeCount> is_colocated;  // With this machine; see LaunchSetup::are_colocated.
   std::atomic<double> memory_share;  // Of the machine's memory: what the caches of the feed divide.
   // Nodes write only these.
@@ -63,6 +64,7 @@ class ClusterDirectory {
   }
   bool is_node_colocated(NodeIndex index) const { return node_table_.get_data<NodeTable>()->is_colocated.at(index); }
   bool has_rebuilt_group() const { return node_table_.get_data<NodeTable>()->has_rebuilt_group; }
+  AssignmentNumber get_rebuild_version() const { return node_table_.get_data<NodeTable>()->rebuild_version; }
   bool needs_last_window() const { return node_table_.get_data<NodeTable>()->needs_last_window; }
   double get_memory_share() const { return node_table_.get_data<NodeTable>()->memory_share; }
   const SecretKey& get_key() const { return key_; }

@@ -41,7 +41,7 @@ WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descripto
       read_only_ring_(reopen_read_only(ring_descriptor)),
       ring_(read_only_ring_.get(), false),
       on_demand_change_(std::move(on_demand_change)),
-      seal_checker_(loop, context.get_directory().open_journal()),
+      seal_checker_(loop, context.get_directory()),
       limit_check_(loop, [this] { enforce_limits(); }) {
   std::set<Path> builds;
   std::map<ProcessTemplate*, std::size_t> worker_counts;
@@ -218,22 +218,37 @@ void WorkerPool::fork_worker(Worker& worker, ProcessTemplate& process_template) 
 }
 
 void WorkerPool::handle_exit(Worker& worker, const ProcessExit& process_exit) {
-  seal_checker_.check_stream(worker.get_stream(), [this, &worker, process_exit](bool is_sealed) {
-    if (is_sealed) {
-      context_.update_status(
-          [&](NodeStatus& status) { status.sealed_sessions.push_back(worker.get_launch().assignment); });
-    } else if (worker.is_follower()) {
-      worker.follower_exit = process_exit;
-      const std::string warning = fmt::format("{} stays on its machine, because {} did not reproduce it: {}",
-                                              worker.get_stream(), context_.get_node().name, process_exit.reason);
-      context_.update_status([&](NodeStatus& status) { status.warnings.push_back(warning); });
-      return report_handovers();
-    } else if (worker.get_mode() != SessionMode::kAbsent && !is_awaiting_suspended_session(worker)) {
-      worker.record_failure(process_exit);
-      if (!worker.get_suspension()) return start_worker(worker);
-      suspend_session(worker);
-    }
-    end_session(worker);
+  seal_checker_.check_stream(
+      worker.get_stream(), [this, &worker, process_exit](bool is_sealed, AssignmentNumber version) {
+        if (is_sealed) {
+          report_seal(worker, version);
+        } else if (worker.is_follower()) {
+          worker.follower_exit = process_exit;
+          const std::string warning = fmt::format("{} stays on its machine, because {} did not reproduce it: {}",
+                                                  worker.get_stream(), context_.get_node().name, process_exit.reason);
+          context_.update_status([&](NodeStatus& status) { status.warnings.push_back(warning); });
+          return report_handovers();
+        } else if (worker.get_mode() != SessionMode::kAbsent && !is_awaiting_suspended_session(worker)) {
+          worker.record_failure(process_exit);
+          if (!worker.get_suspension()) return start_worker(worker);
+          suspend_session(worker);
+        }
+        end_session(worker);
+      });
+}
+
+void WorkerPool::report_seal(Worker& worker, AssignmentNumber rebuild_version) {
+  worker.seal_version = rebuild_version;
+  context_.update_status(
+      [&](NodeStatus& status) { status.sealed_sessions.push_back({worker.get_launch().assignment, rebuild_version}); });
+}
+
+// The session's verdict waits for this. A lost seal is written again when the host restarts, after its last session.
+void WorkerPool::check_seal_after_rebuild(Worker& worker) {
+  const AssignmentNumber last_version = context_.get_directory().get_rebuild_version();
+  if (!worker.seal_version || std::exchange(*worker.seal_version, last_version) == last_version) return;
+  seal_checker_.check_stream(worker.get_stream(), [this, &worker](bool is_sealed, AssignmentNumber version) {
+    if (is_sealed) report_seal(worker, version);
   });
 }
 
@@ -300,6 +315,7 @@ void WorkerPool::report_positions() {
 
 void WorkerPool::enforce_limits() {
   for (Worker& worker : workers_) {
+    check_seal_after_rebuild(worker);
     if (worker.has_ended) continue;
     worker.enforce_limits();
     if (worker.get_process().is_running() && is_awaiting_suspended_session(worker)) worker.get_process().kill_process();

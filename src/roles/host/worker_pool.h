@@ -38,12 +38,6 @@ class WorkerPool {
   std::size_t get_ended_count() const { return ended_count_; }
   // Returns the sessions that are neither sealed nor suspended.
   std::vector<SessionAssignment> list_sessions() const;
-  // Returns whether another host has taken the session over.
-  bool has_departed(SessionAssignment session) const {
-    return std::ranges::any_of(workers_, [&](const Worker& worker) {
-      return worker.get_launch().assignment == session && worker.has_ended && worker.get_mode() == SessionMode::kAbsent;
-    });
-  }
   // Returns the strategies with a session in the main window that needs more than slice_count slices at once.
   std::set<std::uint32_t> find_strategies_spanning(SliceIndex slice_count) const;
 
@@ -61,8 +55,9 @@ class WorkerPool {
     Worker(WorkerPool& pool, SessionAssignment session);
 
     bool has_feed = false;
-    bool has_ended = false;                    // It is sealed, suspended or handed over.
-    std::optional<ProcessExit> follower_exit;  // It is not restarted unless it gets the session.
+    bool has_ended = false;                        // It is sealed, suspended or handed over.
+    std::optional<ProcessExit> follower_exit;      // It is not restarted unless it gets the session.
+    std::optional<AssignmentNumber> seal_version;  // The last rebuild after which its seal is or was checked.
     SessionActivity activity;
     std::uint64_t taken_step_count = read_step_count();  // This and the next are as of the last take_activity.
     SliceIndex taken_slice = 0;
@@ -75,6 +70,8 @@ class WorkerPool {
   void start_worker(Worker& worker);
   void fork_worker(Worker& worker, ProcessTemplate& process_template);
   void handle_exit(Worker& worker, const ProcessExit& process_exit);
+  void report_seal(Worker& worker, AssignmentNumber rebuild_version);
+  void check_seal_after_rebuild(Worker& worker);
   bool is_awaiting_suspended_session(const Worker& worker) const;
   void suspend_session(const Worker& worker);
   void end_session(Worker& worker);

@@ -1,9 +1,11 @@
-"""A strategy that has its verdicts before a journal group is rebuilt gets those of the recomputed sessions."""
+"""Verdicts and a portfolio that precede the rebuild of a journal group become those of the recomputed sessions."""
 
 import json
 
-from harness import export_rows, finish_program, generate_tape, read_summary, wait_until
+import pytest
+from harness import export_rows, finish_program, generate_tape, read_status, read_summary, run_program, wait_until
 from machine_network import start_on_machines
+from report_page import evaluate_script
 
 STRATEGY = """
 import os, time
@@ -44,6 +46,7 @@ def start_until_first_verdict(network, tmp_path, machines):
         callback_timeout = "10min"
         failure_timeout = "2s"
         journal_groups = 1
+        slice_messages = 1000
         [[strategy]]
         name = "early"
         python = "{strategy_file}"
@@ -80,3 +83,34 @@ def test_verdicts_describe_the_recomputed_sessions(network, tmp_path):
     assert strategies[0]["live"]["order_messages"] == 0
     assert [strategy["recomputed_from_event"] for strategy in strategies] == [0, 0]
     assert sorted(map(json.loads, verdicts_file.read_text().splitlines()), key=lambda row: row["name"]) == strategies
+
+
+def test_sealed_session_gets_its_verdict_while_its_host_outlives_a_rebuild(network, tmp_path):
+    one_host = MACHINES.replace('"machine[5-6]", address = "192.0.2.[5-6]"', '"machine5", address = "192.0.2.5"')
+    launcher, output_directory = start_until_first_verdict(network, tmp_path, one_host.replace("[7-9]", "[6-9]"))
+    for number in (1, 2):
+        network.power_off_machine(number)
+    wait_for_text(output_directory / "annotations.txt", "three copies again")
+    assert "may have lost commits" in (output_directory / "annotations.txt").read_text()
+    # The rebuild has emptied this file, and the other strategy of the host is still held.
+    wait_for_text(output_directory / "verdicts.jsonl", "}\n")
+    (tmp_path / "hold").unlink()
+    finish_program(launcher)
+    assert {strategy["recomputed_from_event"] for strategy in read_summary(output_directory)["strategies"]} == {None}
+
+
+@pytest.mark.parametrize("is_deterministic", [True, False])
+def test_portfolio_starts_again_only_if_a_recomputed_session_has_other_orders(network, tmp_path, is_deterministic):
+    launcher, output_directory = start_until_first_verdict(network, tmp_path, MACHINES)
+    wait_until(lambda: read_status(output_directory)["counters"].get("portfolio_events_merged", 0) > 0)
+    if not is_deterministic:
+        (tmp_path / "pause").touch()
+    for number in (1, 2, 3):
+        network.power_off_machine(number)
+    wait_for_text(output_directory / "annotations.txt", "three copies again")
+    (tmp_path / "hold").unlink()
+    errors = finish_program(launcher).stderr
+    assert "the portfolio is computed again" not in errors
+    assert ("analysis starts again" not in errors) == is_deterministic
+    stored_portfolio = json.loads(run_program("portfolio", f"{output_directory}:live", "--json").stdout)
+    assert evaluate_script(output_directory, tmp_path, 'return readData("portfolio");') == stored_portfolio

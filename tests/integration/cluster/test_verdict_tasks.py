@@ -2,6 +2,7 @@
 
 from harness import finish_program, generate_tape, read_verdicts, wait_until
 from machine_network import start_on_machines
+from promises.cluster import list_process_tree, read_process_file
 from python_strategies import write_strategies
 
 MACHINES = """feed = "unicast"
@@ -31,3 +32,26 @@ def test_verdict_moves_to_the_launcher_if_large_replies_miss_its_machine(network
     errors = finish_program(launcher).stderr
     assert "verdicts of waiting are postponed" in errors and "may drop large packets" in errors
     assert read_verdicts(run) == {"waiting": ("environment", "identical")}
+
+
+def test_verdict_moves_to_another_machine_during_the_run_if_its_own_is_lost(network, tmp_path):
+    spare = ',\n{ name = "machine5", address = "192.0.2.5", roles = ["engine", "gateway", "host"], spare = true }]\n'
+    network.start_machines(5, MACHINES.removesuffix("]\n") + spare)
+    directories = {name: tmp_path / "flags" / name for name in ("first", "second")}
+    for directory in directories.values():
+        directory.mkdir(parents=True)
+    text = 'cluster.callback_timeout = "10min"\nenvironment.live.feed_delay = "1ms"\n' + write_strategies(
+        tmp_path, {name: WAITING_STRATEGY.format(directory=directory) for name, directory in directories.items()})
+    launcher, run = start_on_machines(network, generate_tape(tmp_path / "day.itch", 5_000, 2), text)
+    wait_until(lambda: len(list(tmp_path.glob("flags/*/stopped-*"))) >= 4 and
+               len(list(tmp_path.glob("flags/*/started-*"))) >= 6)
+    # The task cannot read the journal, so it is still running when its machine is lost.
+    for sender in (1, 2, 3):
+        network.break_link(sender, 4, "large_packets")
+    (directories["first"] / "released").touch()
+    wait_until(lambda: any("internal-verdict" in read_process_file(f"{pid}/cmdline")
+                           for pid in list_process_tree(network.agents[4].pid)))
+    network.power_off_machine(4)
+    wait_until(lambda: (run / "verdicts.jsonl").read_text().endswith("}\n"))
+    (directories["second"] / "released").touch()
+    assert "postponed" not in finish_program(launcher).stderr

@@ -24,11 +24,6 @@ struct Warning {
   Annotation annotation;
 };
 
-struct SessionSeal {
-  SessionAssignment session;
-  AssignmentNumber host_assignment = 0;  // Of the host that has found the session sealed.
-};
-
 using MachineNote = std::variant<Annotation, Warning, SessionSeal>;
 
 // Since the machine joined the launch.

@@ -72,8 +72,8 @@ void NodeLedger::record_start(Entry& entry, int pid, Timestamp tape_time) {
 void NodeLedger::record_status(Entry& entry, const NodeStatus& status) {
   notes_.insert(notes_.end(), status.annotations.begin(), status.annotations.end());
   for (const std::string& warning : status.warnings) notes_.emplace_back(Warning{{status.tape_time, warning}});
-  for (const SessionAssignment session : status.sealed_sessions)
-    notes_.emplace_back(SessionSeal{session, entry.progress.health.assignment});
+  for (const auto& [session, version] : status.sealed_sessions)
+    notes_.emplace_back(SessionSeal{session, std::max(version, entry.progress.health.assignment)});
   for (const SessionMeasurement& session : status.sessions) {
     session_totals_[session.stream].add_measurement(session);
     hop_latencies_.add_latencies(session.hop_latencies);

@@ -23,15 +23,13 @@ class SealTracker {
   // A restarted host reports its sessions again.
   void add_seal(const SessionSeal& seal) {
     Session& session = strategies_[seal.session.strategy_index][seal.session.path];
-    session.host_assignment = std::max(session.host_assignment, std::optional(seal.host_assignment));
+    session.seal_version = std::max(session.seal_version, std::optional(seal.version));
     changed_indices_.insert(seal.session.strategy_index);
   }
 
   // Returns each strategy's index once between two calls of revoke_seals.
   std::vector<std::uint32_t> take_sealed_strategies() {
-    const auto is_sealed = [](const auto& entry) {
-      return entry.second.host_assignment >= entry.second.rebuild_version;
-    };
+    const auto is_sealed = [](const auto& entry) { return entry.second.seal_version >= entry.second.rebuild_version; };
     std::vector<std::uint32_t> indices;
     for (const std::uint32_t index : std::exchange(changed_indices_, {})) {
       if (std::ranges::all_of(strategies_[index], is_sealed) && taken_indices_.insert(index).second)
@@ -40,8 +38,8 @@ class SealTracker {
     return indices;
   }
 
-  // After a rebuild, every strategy is taken again. Each session of `rebuilds` first needs a seal from a host
-  // whose assignment is at least that version.
+  // After a rebuild, every strategy is taken again. Each session of `rebuilds` first needs a seal of at least
+  // that version.
   void revoke_seals(const std::vector<SessionRebuild>& rebuilds) {
     taken_indices_.clear();
     for (const auto& [session, version] : rebuilds)
@@ -60,7 +58,7 @@ class SealTracker {
 
  private:
   struct Session {
-    std::optional<AssignmentNumber> host_assignment;  // The highest that has reported the seal.
+    std::optional<AssignmentNumber> seal_version;  // The highest that a host has reported.
     AssignmentNumber rebuild_version = 0;
   };
 

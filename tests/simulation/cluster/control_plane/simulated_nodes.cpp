@@ -133,7 +133,7 @@ class SimulatedRunner final : public NodeRunner {
   struct Process {
     bool is_ready = false;
     std::map<SessionAssignment, std::size_t> followed_counts;
-    std::set<SessionAssignment> sealed_sessions;
+    std::map<SessionAssignment, AssignmentNumber> sealed_sessions;  // With the rebuild version of the last check.
     bool has_sealed_tape = false;
     std::map<Endpoint, Timestamp> wait_start_times;
   };
@@ -279,7 +279,17 @@ class SimulatedRunner final : public NodeRunner {
     return true;
   }
 
+  void check_seals_after_rebuild(Node& node, NodeStatus& status) {
+    for (auto& [session, version] : node.process->sealed_sessions) {
+      const SimulatedRun::Stream& stream = run_.sessions.at(session);
+      if (version == table_->rebuild_version || !has_quorum(node, stream.group_index, status)) continue;
+      version = table_->rebuild_version;
+      if (run_.is_sealed(stream)) status.sealed_sessions.push_back({session, version});
+    }
+  }
+
   bool run_host(Node& node, NodeStatus& status) {
+    check_seals_after_rebuild(node, status);
     status.progress = 1;
     status.is_done = true;
     for (std::size_t index = 0; index < node.modes.size(); ++index) {
@@ -329,8 +339,8 @@ class SimulatedRunner final : public NodeRunner {
     if (mode == SessionMode::kPause)
       status.handovers.push_back({session, HandoverState::kPaused, stream.commits.size()});
     if (mode == SessionMode::kRun && run_.is_sealed(stream)) {
-      node.process->sealed_sessions.insert(session);
-      status.sealed_sessions.push_back(session);
+      node.process->sealed_sessions[session] = table_->rebuild_version;
+      status.sealed_sessions.push_back({session, table_->rebuild_version});
     }
     return stream.commits.size();
   }
