@@ -13,6 +13,9 @@ from typing import Any
 
 from night_inputs import PROGRAM
 
+# It covers the detection of a fault, its end and the moves that follow.
+WINDOW_SECONDS = 12
+
 
 def read_status(program: Path, run_directory: Path) -> Any:
     result = subprocess.run([program, "status", run_directory, "--json"], capture_output=True)
@@ -54,12 +57,30 @@ def print_fault_report(program: Path, run_directory: Path) -> None:
             print(f"longest stall in ms of the {len(stalls)} {path} sessions that {label}: {format_quantiles(stalls)}")
 
 
+def print_fault_stalls(program: Path, run_directory: Path, fault_time: float, victims: list[str]) -> None:
+    """Compares the stalls on other machines after the fault with those of an equally long time before it."""
+    periods: dict[str, list[int]] = {"before": [], "after": []}
+    for stall in read_status(program, run_directory)["long_stalls"]:
+        start_offset = stall["start_unix_ms"] / 1e3 - fault_time
+        end_offset = start_offset + stall["duration_ms"] / 1e3
+        if stall["machine"] not in victims and start_offset < WINDOW_SECONDS and end_offset > -WINDOW_SECONDS:
+            periods["before" if end_offset < 0 else "after"].append(stall["duration_ms"])
+    for label, durations in periods.items():
+        longest = f"the longest took {max(durations)} ms" if durations else "none exceeded 0.6 s"
+        print(f"stalls on other machines {label} the fault: {sum(value > 1000 for value in durations)} above 1 s,",
+              longest)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_directory", type=Path)
     parser.add_argument("--program", type=Path, default=PROGRAM)
+    parser.add_argument("--fault", nargs=2, action="append", default=[], metavar=("UNIX_TIME", "MACHINE"),
+                        help="print the stalls around a fault of this machine")
     arguments = parser.parse_args()
     print_fault_report(arguments.program, arguments.run_directory)
+    for fault_time, machine in arguments.fault:
+        print_fault_stalls(arguments.program, arguments.run_directory, float(fault_time), [machine])
 
 
 if __name__ == "__main__":

@@ -17,7 +17,7 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from fault_report import print_fault_report, read_status, wait_for_progress
+from fault_report import print_fault_report, print_fault_stalls, read_status, wait_for_progress
 from namespace_night import BENCH_DIRECTORY, SUBNET, create_namespace, run_in_private_network, start_process
 from night_inputs import PROGRAM
 
@@ -26,6 +26,8 @@ ZONE_COUNT = 4
 MTU = 60_000
 MAX_MACHINE_COUNT = 253
 PAUSE_SECONDS = 5
+# A slow machine runs for 5 ms of every 50, for 10 s.
+SLOW_CYCLES = [(0.045, 0.005)] * 200
 
 
 class NamespaceCluster:
@@ -73,17 +75,26 @@ class NamespaceCluster:
         self.cut_off_machines(numbers)
         self.kill_machines(numbers)
 
-    def pause_machines(self, numbers: list[int]) -> None:
+    def suspend_machines(self, numbers: list[int], cycles: list[tuple[float, float]]) -> None:
+        """Each cycle has the seconds for which their processes are stopped, and then run."""
         pids = [pid for number in numbers for pid in list_process_tree(self.agents[number].pid)]
-        for signal_number, seconds in ((signal.SIGSTOP, PAUSE_SECONDS), (signal.SIGCONT, 0)):
-            for pid in pids:
-                with suppress(ProcessLookupError):
-                    os.kill(pid, signal_number)
-            time.sleep(seconds)
+        for cycle in cycles:
+            for signal_number, seconds in zip((signal.SIGSTOP, signal.SIGCONT), cycle):
+                for pid in pids:
+                    with suppress(ProcessLookupError):
+                        os.kill(pid, signal_number)
+                time.sleep(seconds)
+
+    def pause_machines(self, numbers: list[int]) -> None:
+        self.suspend_machines(numbers, [(PAUSE_SECONDS, 0)])
+
+    def slow_machines(self, numbers: list[int]) -> None:
+        self.suspend_machines(numbers, SLOW_CYCLES)
 
 
 FAULTS = {"power-off": NamespaceCluster.power_off_machines, "cut": NamespaceCluster.cut_off_machines,
-          "kill": NamespaceCluster.kill_machines, "pause": NamespaceCluster.pause_machines}
+          "kill": NamespaceCluster.kill_machines, "pause": NamespaceCluster.pause_machines,
+          "slow": NamespaceCluster.slow_machines}
 
 
 def list_process_tree(pid: int) -> list[int]:
@@ -144,11 +155,14 @@ def run_with_fault(arguments: argparse.Namespace, night_options: list[str], stac
         move_controller_to_worker(cluster,
                                   wait_for_progress(arguments.program, night, directory / "night", arguments.at / 4))
     run_directory = wait_for_progress(arguments.program, night, directory / "night", arguments.at)
-    FAULTS[arguments.fault](cluster, choose_victims(arguments, workers, run_directory))
+    victims = choose_victims(arguments, workers, run_directory)
+    fault_time = time.time()
+    FAULTS[arguments.fault](cluster, victims)
     if arguments.replace:
         replace_workers(cluster, run_directory, night)
     status = night.wait()
     print_fault_report(arguments.program, run_directory)
+    print_fault_stalls(arguments.program, run_directory, fault_time, [f"{SUBNET}.{number}" for number in victims])
     return status
 
 

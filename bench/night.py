@@ -13,8 +13,8 @@ from typing import Any
 from export_hashes import print_export_hashes
 from machine_usage import UsageRecorder
 from night_inputs import PROGRAM, generate_tape, open_work_directory
-from night_spec import (ENVIRONMENT, FULL_MESSAGE_COUNT, Strategy, draw_news, draw_strategies, format_kills,
-                        remove_orders, subscribe_to_news)
+from night_spec import (ENVIRONMENT, FULL_MESSAGE_COUNT, Strategy, draw_news, draw_strategies, equalize_steps,
+                        format_kills, remove_orders, subscribe_to_news)
 
 TOTALS = ["feed_events", "order_messages", "fills", "cancel_fill_races",
           "peak_orders_in_flight", "timer_events", "one_shot_timer_events", "packets_sent", "packets_dropped",
@@ -30,7 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--engines", type=int, default=40)
     parser.add_argument("--no-kills", action="store_true")
     parser.add_argument("--no-orders", action="store_true", help="the strategies only receive the feed")
-    parser.add_argument("--shape", choices=["news", "baskets", "fast_timers", "all_instruments", "expensive"],
+    parser.add_argument("--shape", choices=["news", "baskets", "fast_timers", "all_instruments", "expensive", "steady"],
                         help="vary the mix")
     parser.add_argument("--tape-option", action="append", default=[], help="such as --tape-option=--top-share=0.5")
     parser.add_argument("--setting", action="append", default=[], help='a line of the spec, such as "cluster.hosts=2"')
@@ -52,6 +52,8 @@ def write_inputs(arguments: argparse.Namespace, directory: Path) -> list[Strateg
     strategies = draw_strategies(arguments.seed, arguments.scale, arguments.strategies, arguments.shape == "baskets")
     if arguments.shape == "news":
         subscribe_to_news(arguments.seed, strategies)
+    if arguments.shape == "steady":
+        equalize_steps(strategies)
     if arguments.shape == "fast_timers":
         strategies += [Strategy(f"timer-{index}", "market_maker", ["S0050"], {"timer_period": "1ms"})
                        for index in range(10)]

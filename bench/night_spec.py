@@ -123,6 +123,13 @@ def subscribe_to_news(seed: int, strategies: list[Strategy]) -> None:
                                                *generator.sample(OPENING_SYMBOLS, 30)]))
 
 
+def equalize_steps(strategies: list[Strategy]) -> None:
+    """Every session then waits for commits until the end of the run, and none saturates its machine."""
+    for strategy in strategies:
+        strategy.strategy_type, strategy.parameters = "market_maker", BUSIEST_PARAMETERS
+        strategy.symbols, strategy.settings = list(strategy.symbols[:1]), []
+
+
 def remove_orders(strategies: list[Strategy]) -> None:
     """Keeps each strategy's subscriptions, start time and environments."""
     for strategy in strategies:

@@ -6,7 +6,7 @@
 namespace lomond {
 namespace {
 
-constexpr std::uint32_t kStatusFormatVersion = 2;
+constexpr std::uint32_t kStatusFormatVersion = 3;
 constexpr std::string_view kStatusFile = "status.bin";
 
 template <typename Range, typename Format>
@@ -41,6 +41,7 @@ std::string format_stalls(const std::vector<SessionTiming>& timings) {
 std::optional<RunStatus> decode_run_status(std::string content) {
   if (content.empty() || content[0] == 0) return std::nullopt;
   if (content[0] == 1) content += to_text(encode_value(std::string(), Bottleneck()));
+  if (content[0] <= 2) content += to_text(encode_value(std::vector<SessionStall>()));
   Decoder decoder(to_bytes(content));
   if (decoder.read<std::uint32_t>() > kStatusFormatVersion) throw Error("{} has an unknown version", kStatusFile);
   try {
@@ -104,17 +105,22 @@ std::string format_status_json(const RunStatus& status) {
   const std::string sessions = join_items(status.session_timings, ",\n  ", [](const SessionTiming& timing) {
     return fmt::format(R"("{}": {{{}}})", timing.stream, format_counters(timing.counters));
   });
+  const std::string long_stalls = join_items(status.long_stalls, ",\n  ", [](const SessionStall& stall) {
+    return fmt::format(R"({{"session": "{}", "machine": "{}", "start_unix_ms": {}, "duration_ms": {}}})", stall.stream,
+                       stall.machine, stall.start_time / kMillisecond, stall.duration / kMillisecond);
+  });
   return fmt::format(R"({{"state": "{}", "progress": {:.6f}, "elapsed_seconds": {:.3f}, "remaining_seconds": {:.3f},
  "messages_per_second": {:.0f}, "tape_time": {}, "slowest_strategy": "{}",
  "bottleneck": "{}", "bottleneck_kind": "{}", "controller": "{}",
  "stalls": {{{}}},
+ "long_stalls": [{}],
  "counters": {{{}}},
  "sessions": {{{}}},
  "nodes": [{}]}}
 )",
                      status.state, status.progress, status.elapsed_seconds, status.remaining_seconds,
                      status.messages_per_second, status.tape_time, status.slowest_strategy, status.bottleneck.text,
-                     status.bottleneck.kind, status.controller, format_stalls(status.session_timings),
+                     status.bottleneck.kind, status.controller, format_stalls(status.session_timings), long_stalls,
                      format_counters(status.counters), sessions, nodes);
 }
 

@@ -29,6 +29,14 @@ struct Bottleneck {
 // The session counter with the longest time between two advances of the session, as the launcher saw them.
 inline constexpr const char* kLongestStallCounter = "longest_stall_ms";
 
+// A time in which a `live` or `sim` session got no further in the tape.
+struct SessionStall {
+  std::string stream;
+  std::string machine;       // On which it had last advanced.
+  Timestamp start_time = 0;  // In a status, since the Unix epoch.
+  Duration duration = 0;
+};
+
 struct RunStatus {
   std::string state = "running";  // running, judging, finished or interrupted.
   int launcher_pid = 0;
@@ -44,6 +52,7 @@ struct RunStatus {
   // Version 1 lacks the rest.
   std::string controller;  // Its machine, or empty during an election.
   Bottleneck bottleneck;
+  std::vector<SessionStall> long_stalls;  // Version 2 lacks it.
 };
 
 void write_run_status(const Path& directory, const RunStatus& status);

@@ -87,6 +87,8 @@ class Launcher {
     status_.state = std::move(state);
     if (configuration_.phase == RunPhase::kFinished) status_.progress = 1;
     status_.session_timings = tracker_.list_session_timings();
+    const std::chrono::nanoseconds unix_time = std::chrono::system_clock::now().time_since_epoch();
+    status_.long_stalls = tracker_.list_long_stalls(unix_time.count() - get_monotonic_time());
     RunStatus status = publish_status();
     publisher_.clear_progress_line();
     return status;

@@ -1,5 +1,7 @@
 #include "cluster/launcher/progress/run_tracker.h"
 
+#include <ranges>
+
 #include "base/profiling/send_timer.h"
 #include "cluster/launcher/progress/bottleneck.h"
 
@@ -9,6 +11,10 @@ namespace {
 // Replays start again when they move, and on the wall clock they and `sim` are throttled. They catch up far faster than
 // the run advances, so their lag counts only this much.
 constexpr double kFollowerWeight = 0.1;
+
+// One late report of a position is no stall.
+constexpr Duration kMinLongStall = 5 * kSessionPositionInterval / 2;
+constexpr std::size_t kMaxLongStallCount = 2000;
 
 // The gateways of `lomond serve` hold the window too.
 bool has_live_sessions(const NodeSpec& spec) { return spec.holds_window; }
@@ -35,7 +41,7 @@ std::span<const MachineNote> RunTracker::add_progress(MachineIndex machine, cons
   for (const NodeProgress& node : progress.nodes) {
     nodes_[{node.health.index, node.health.assignment}] = node;
     if (node.health.state == NodeState::kReady) first_ready_times_.try_emplace(node.health.index, now);
-    measure_stalls(node, now);
+    measure_stalls(machine, node, now);
   }
   Totals& totals = totals_[progress.incarnation];
   for (const auto& [name, value] : progress.counters) totals.counters[name] = value;
@@ -50,16 +56,33 @@ std::span<const MachineNote> RunTracker::add_progress(MachineIndex machine, cons
   return std::span(progress.notes).subspan(known_count);
 }
 
-void RunTracker::measure_stalls(const NodeProgress& node, Timestamp now) {
+void RunTracker::measure_stalls(MachineIndex machine, const NodeProgress& node, Timestamp now) {
   if (node.health.index >= configuration_.nodes.size()) return;
   const std::vector<SessionAssignment>& sessions = configuration_.get_spec(plan_.setup, node.health.index).sessions;
   for (std::size_t index = 0; index < std::min(sessions.size(), node.session_positions.size()); ++index) {
     SessionPace& pace = paces_[{sessions[index].path, sessions[index].strategy_index}];
     if (node.session_positions[index] <= pace.position) continue;
-    if (pace.position) pace.longest_stall = std::max(pace.longest_stall, now - pace.advance_time);
+    if (pace.position) add_stall(sessions[index], pace, now - pace.advance_time);
     pace.position = node.session_positions[index];
     pace.advance_time = now;
+    pace.machine = machine;
   }
+}
+
+void RunTracker::add_stall(SessionAssignment session, SessionPace& pace, Duration duration) {
+  pace.longest_stall = std::max(pace.longest_stall, duration);
+  // Replays and checks pause on purpose.
+  if (duration < kMinLongStall || !has_dependent_steps(session.path)) return;
+  long_stalls_.emplace(duration, SessionStall{get_stream(plan_.cluster.record.spec, session),
+                                              plan_.setup.machines.at(pace.machine).name, pace.advance_time, duration});
+  if (long_stalls_.size() > kMaxLongStallCount) long_stalls_.erase(long_stalls_.begin());
+}
+
+std::vector<SessionStall> RunTracker::list_long_stalls(Duration clock_offset) const {
+  std::vector<SessionStall> stalls;
+  for (const auto& [duration, stall] : std::views::reverse(long_stalls_))
+    stalls.emplace_back(stall).start_time += clock_offset;
+  return stalls;
 }
 
 const NodeProgress& RunTracker::get_node(NodeIndex index) const {

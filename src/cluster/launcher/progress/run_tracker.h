@@ -52,6 +52,8 @@ class RunTracker {
   void update_status(RunStatus& status) const;
   CounterTotals sum_counters() const;
   std::vector<SessionTiming> list_session_timings() const;
+  // Of this launch, the longest first. clock_offset is added to their monotonic times.
+  std::vector<SessionStall> list_long_stalls(Duration clock_offset) const;
 
   // By stream.
   std::map<std::string, SessionTotals> sum_session_totals() const;
@@ -75,9 +77,11 @@ class RunTracker {
     ReportedPosition position;  // The furthest so far. Work that a restart repeats is part of a stall.
     Timestamp advance_time = 0;
     Duration longest_stall = 0;
+    MachineIndex machine = 0;
   };
 
-  void measure_stalls(const NodeProgress& node, Timestamp now);
+  void measure_stalls(MachineIndex machine, const NodeProgress& node, Timestamp now);
+  void add_stall(SessionAssignment session, SessionPace& pace, Duration duration);
   std::map<std::string, Duration> list_longest_stalls() const;
   const NodeProgress& find_slowest_node(bool (*is_selected)(const NodeSpec&)) const;
   double get_tape_share(const NodeProgress& node) const;
@@ -92,6 +96,7 @@ class RunTracker {
   std::map<std::string, Duration> earlier_stalls_;
   std::map<MachineIndex, MachineState> machines_;
   std::map<std::pair<SessionPath, std::uint32_t>, SessionPace> paces_;
+  std::multimap<Duration, SessionStall> long_stalls_;
   std::map<NodeIndex, Timestamp> first_ready_times_;
   Timestamp launch_time_ = kNever;
   Timestamp now_ = 0;

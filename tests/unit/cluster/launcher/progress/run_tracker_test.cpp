@@ -6,11 +6,12 @@ namespace lomond {
 namespace {
 
 // Each sample is a time in seconds and the position of the only session.
-std::uint64_t measure_longest_stall_ms(const std::vector<std::pair<int, ReportedPosition>>& samples) {
+RunStatus measure_stalls(const std::vector<std::pair<int, ReportedPosition>>& samples) {
   LaunchPlan plan;
   plan.cluster.record.spec.strategies.emplace_back().sim.strategy.name = "quoter";
   plan.setup.topology.push_back({"host-0", Role::kHost});
   plan.setup.topology[0].sessions.emplace_back();
+  plan.setup.machines.emplace_back().name = "worker";
   Configuration configuration;
   configuration.nodes.emplace_back();
   RunTracker tracker(plan, configuration);
@@ -19,7 +20,22 @@ std::uint64_t measure_longest_stall_ms(const std::vector<std::pair<int, Reported
     progress.nodes.emplace_back().session_positions.push_back(position);
     tracker.add_progress(0, progress, seconds * kSecond);
   }
-  return tracker.list_session_timings().at(0).counters.at(0).value;
+  return {.session_timings = tracker.list_session_timings(), .long_stalls = tracker.list_long_stalls(100 * kSecond)};
+}
+
+std::uint64_t measure_longest_stall_ms(const std::vector<std::pair<int, ReportedPosition>>& samples) {
+  return measure_stalls(samples).session_timings.at(0).counters.at(0).value;
+}
+
+TEST(RunTrackerTest, ListsTheLongestStallsWithTheirStartAndMachine) {
+  std::vector<std::pair<int, ReportedPosition>> samples{{1, 0}, {3, 1}, {4, 1}, {8, 2}};
+  for (int seconds = 9; seconds < 3000; ++seconds) samples.emplace_back(seconds, seconds);
+  const std::vector<SessionStall> stalls = measure_stalls(samples).long_stalls;
+  ASSERT_EQ(stalls.size(), 2000U);
+  EXPECT_EQ(stalls[0].machine, "worker");
+  EXPECT_EQ(stalls[0].start_time, 103 * kSecond);
+  EXPECT_EQ(stalls[0].duration, 5 * kSecond);
+  EXPECT_EQ(stalls[1].duration, 2 * kSecond);
 }
 
 TEST(RunTrackerTest, AwaitsTheThirdReplicaOnlyBriefly) {
