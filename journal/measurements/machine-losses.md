@@ -126,3 +126,7 @@ cheaper catching up, at 2340dc85, the same night finished after 107 s. Its verdi
 ## Memory
 
 The workload of [one memory budget](../decisions/memory-budget.md#on-a-real-machine) ran again at 2340dc85 on a machine with 4 GB, in 155 s. Anonymous and shared memory peaked at 2,312 MiB, and at least 1,440 MiB stayed available.
+
+## The stall that one fault causes
+
+**The questions for 30 separate machines:** when no machine is saturated and every session is always busy, how long does each kind of fault stall sessions elsewhere, and where does the time of a replica's copy go?
