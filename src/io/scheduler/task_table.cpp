@@ -1,5 +1,7 @@
 #include "io/scheduler/task_table.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <bit>
 #include <optional>
@@ -63,5 +65,9 @@ void join_service_stage(Stage stage) {
 }
 
 TaskSlot* find_thread_slot() { return service_thread ? &service_thread->get_slot() : nullptr; }
+
+void yield_reserved_core() {
+  if (service_thread && service_thread->get_slot().core != kNoCore) sched_yield();
+}
 
 }  // namespace lomond

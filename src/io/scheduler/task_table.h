@@ -66,5 +66,7 @@ void attach_to_scheduler(TaskTable& table);
 void join_service_stage(Stage stage);
 // Returns the slot that join_service_stage gave the calling thread, or nullptr.
 TaskSlot* find_thread_slot();
+// Lets the other threads of the calling service thread's reserved core run. Does nothing if it has no such core.
+void yield_reserved_core();
 
 }  // namespace lomond

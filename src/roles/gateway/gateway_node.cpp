@@ -9,8 +9,8 @@
 namespace lomond {
 namespace {
 
-// A gateway has about a sixth of a machine's work per step.
-constexpr std::size_t kCoresPerGatewayThread = 5;
+// A gateway has about an eighth of a machine's work per step.
+constexpr std::size_t kCoresPerGatewayThread = 8;
 
 std::size_t choose_gateway_thread_count(const NodeContext& context) {
   if (context.get_record().kind == RunKind::kServe) return 1;
@@ -22,7 +22,7 @@ std::size_t choose_gateway_thread_count(const NodeContext& context) {
                                                      get_address(context.get_node().role_index), get_address);
   const std::size_t core_count = std::min(get_core_count() / std::max<std::size_t>(local_count, 1),
                                           context.get_spec().strategies.size() / gateway_count);
-  return std::max<std::size_t>(core_count / kCoresPerGatewayThread, 1);
+  return std::max<std::size_t>((core_count + kCoresPerGatewayThread - 1) / kCoresPerGatewayThread, 1);
 }
 
 // The threads share the engine copy, and each has its own sessions.

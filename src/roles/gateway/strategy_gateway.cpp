@@ -84,7 +84,9 @@ void StrategyGateway::begin_exchange(OrderSession& session) {
     return handle_reply(session, nullptr, error.what());
   }
   session.is_exchanging = true;
-  session.routing->run_exchange(*session.exchange);
+  // On the wall clock, each delay counts alike.
+  if (clock_policy_.uses_ticks(SessionPath::kLive)) return session.routing->run_exchange(*session.exchange);
+  session.routing->queue_exchange(*session.exchange);
 }
 
 void StrategyGateway::handle_reply(OrderSession& session, const ExchangeReply* reply, std::string_view error) {

@@ -30,7 +30,7 @@ class ClockPolicy {
   // Gateways. Determines the arrival times and the watermark of an exchange, given those that the worker has sent.
   virtual void stamp_arrivals(const TapeClock& clock, std::span<TimedOrder> orders, Timestamp& watermark) const = 0;
 
-  // Hosts. Returns whether the path's workers get the feed in ticks, instead of in the journal's slices.
+  // Hosts and gateways. Returns whether the path's workers get the feed in ticks, instead of in the journal's slices.
   virtual bool uses_ticks(SessionPath path) const = 0;
   // Hosts. Returns whether the path reads the journal at a limited rate until the live path has ended.
   virtual bool is_throttled(SessionPath path) const = 0;

@@ -2,6 +2,7 @@
 
 #include "base/planted_bug.h"
 #include "io/network/server_key.h"
+#include "io/scheduler/task_table.h"
 
 namespace lomond {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr std::size_t kMinBulkRoundSize = 64;
 // The requests and commands of a turn. The bursts of all sessions together delay a step by two turns at most.
 constexpr std::size_t kMaxTurnSize = 24;
+// Of ordinary exchanges, before the loop looks for more urgent ones.
+constexpr int kMaxConsecutiveTurnCount = 2;
 constexpr std::uint64_t kFirstDefectiveRoundIndex = 20;
 
 bool is_bulk_round(std::span<const MatchRequest> requests) {
@@ -34,6 +37,11 @@ RoutedSession::~RoutedSession() {
 void RoutedSession::run_exchange(VenueExchange& exchange) {
   exchange_ = &exchange;
   advance_exchange();
+}
+
+void RoutedSession::queue_exchange(VenueExchange& exchange) {
+  exchange_ = &exchange;
+  router_.queue_turn(*this, pace_.add_exchange(router_.loop_.get_time()));
 }
 
 void RoutedSession::advance_exchange() {
@@ -78,7 +86,7 @@ void RoutedSession::enter_slice(SliceIndex index) {
 bool RoutedSession::start_requests() {
   for (; started_count_ < requests_.size(); ++started_count_) {
     if (turn_size_ >= (is_bulk_ ? kMaxTurnSize : kMinBulkRoundSize)) {
-      router_.queue_turn(*this);
+      router_.queue_turn(*this, router_.loop_.get_time() + kMaxTurnSlack);
       return false;
     }
     const MatchRequest& request = requests_[started_count_];
@@ -136,7 +144,7 @@ EngineRouter::EngineRouter(EventLoop& loop, const ClusterDirectory& directory, s
       copy_(copy),
       policy_(directory.get_shape().engines, *this),
       tick_timer_(loop, [this] { advance_tick(); }),
-      turn_timer_(loop, [this] { run_next_turn(); }),
+      turn_timer_(loop, [this] { run_next_turns(); }),
       engines_(directory.get_shape().engines) {
   advance_tick();
 }
@@ -192,18 +200,24 @@ void EngineRouter::handle_frame(EngineIndex engine, ByteSpan frame) {
   session.finish_request();
 }
 
-void EngineRouter::queue_turn(RoutedSession& session) {
+void EngineRouter::queue_turn(RoutedSession& session, Timestamp deadline) {
   session.is_awaiting_turn_ = true;
-  turn_waiter_ids_.push_back(session.id_);
-  if (!turn_timer_.is_scheduled()) turn_timer_.schedule_after_poll();
+  turns_.add_turn(session.id_, deadline);
+  if (!turn_timer_.is_scheduled()) turn_timer_.schedule_once(0);
 }
 
-void EngineRouter::run_next_turn() {
-  const auto entry = sessions_.find(turn_waiter_ids_.front());
-  turn_waiter_ids_.pop_front();
-  if (entry != sessions_.end() && std::exchange(entry->second->is_awaiting_turn_, false))
-    entry->second->advance_exchange();
-  if (!turn_waiter_ids_.empty()) turn_timer_.schedule_after_poll();
+void EngineRouter::run_next_turns() {
+  for (int count = 0; count < kMaxConsecutiveTurnCount && !turns_.is_empty(); ++count) {
+    const auto entry = sessions_.find(turns_.take_turn());
+    if (entry == sessions_.end() || !std::exchange(entry->second->is_awaiting_turn_, false)) continue;
+    RoutedSession& session = *entry->second;
+    session.advance_exchange();
+    if (session.turn_size_ >= kMaxTurnSize) break;
+  }
+  if (turns_.is_empty()) return;
+  turn_timer_.schedule_after_poll();
+  // Another thread of this core may have a more urgent exchange, and would otherwise wait for the whole backlog.
+  yield_reserved_core();
 }
 
 void EngineRouter::report_demands() {

@@ -2,13 +2,12 @@
 // its image, and otherwise goes to the engine of its partition.
 #pragma once
 
-#include <deque>
-
 #include "adapters/session/venue_exchange.h"
 #include "base/counters.h"
 #include "io/network/wait_monitor.h"
 #include "roles/engine/engine_copy.h"
 #include "roles/gateway/routing/routing_policy.h"
+#include "roles/gateway/routing/turn_queue.h"
 
 namespace lomond {
 
@@ -29,6 +28,8 @@ class RoutedSession {
   void copy_all_instruments() { copies_all_instruments_ = true; }
   // Completes an exchange that has begun. on_reply may be called before this returns. It survives engine failures.
   void run_exchange(VenueExchange& exchange);
+  // As run_exchange, after the waiting exchanges of the sessions with more steps.
+  void queue_exchange(VenueExchange& exchange);
 
  private:
   friend class EngineRouter;
@@ -56,6 +57,7 @@ class RoutedSession {
   std::optional<WindowMembership> membership_;
   bool copies_all_instruments_ = false;
   std::size_t copied_listing_count_ = 0;  // In the current window.
+  ExchangePace pace_;
   const std::uint64_t id_;
   bool is_awaiting_turn_ = false;
 };
@@ -84,9 +86,9 @@ class EngineRouter final : private RoutingOutput {
   // Connects on first use, so that a gateway has connections only to the engines that it needs.
   ChannelClient& get_channel(EngineIndex index);
   void handle_frame(EngineIndex engine, ByteSpan frame);
-  // Lets the session continue after those that already wait, and after the loop has polled again.
-  void queue_turn(RoutedSession& session);
-  void run_next_turn();
+  // Lets the session continue after those with earlier deadlines.
+  void queue_turn(RoutedSession& session, Timestamp deadline);
+  void run_next_turns();
   void report_demands();
   void advance_tick();
 
@@ -98,7 +100,7 @@ class EngineRouter final : private RoutingOutput {
   RoutingPolicy policy_;
   Timer tick_timer_;
   Timer turn_timer_;
-  std::deque<std::uint64_t> turn_waiter_ids_;
+  TurnQueue turns_;
   std::vector<std::unique_ptr<EngineLink>> engines_;
   boost::unordered_flat_map<std::uint64_t, RoutedSession*> sessions_;
   std::vector<std::uint64_t> manifest_waiter_ids_;
