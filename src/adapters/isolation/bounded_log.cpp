@@ -31,7 +31,7 @@ BoundedLog::BoundedLog(EventLoop& loop, int target_descriptor, std::size_t max_s
 
 BoundedLog::~BoundedLog() { loop_.unwatch_descriptor(read_end_.get()); }
 
-std::string BoundedLog::flush_output() {
+std::string BoundedLog::flush_output(bool has_lomond_error) {
   constexpr std::string_view kErrorPrefix = "lomond: ";
   copy_output();
   const std::string tail = std::exchange(tail_, {});
@@ -39,8 +39,9 @@ std::string BoundedLog::flush_output() {
     write_text(tail.substr(tail.size() - size) + (tail.ends_with('\n') ? "" : "\n"));
   }
   const std::size_t index = tail.rfind(kErrorPrefix);
-  if (index == tail.npos || tail.find('\n', index) != tail.size() - 1) return "";
-  return tail.substr(index + kErrorPrefix.size(), tail.size() - 1 - index - kErrorPrefix.size());
+  const std::size_t end = tail.find('\n', index);
+  if (end == tail.npos || (end != tail.size() - 1 && !has_lomond_error)) return "";
+  return tail.substr(index + kErrorPrefix.size(), end - index - kErrorPrefix.size());
 }
 
 void BoundedLog::copy_output() {

@@ -15,8 +15,9 @@ class BoundedLog {
 
   int get_write_descriptor() const { return write_end_.get(); }
   // Call it when a process has ended. It also copies the last discarded bytes, which may explain a crash.
-  // Returns MESSAGE if the output ends with the line "lomond: MESSAGE", and otherwise an empty string.
-  std::string flush_output();
+  // Returns MESSAGE if the output ends with the line "lomond: MESSAGE", and otherwise an empty string. With
+  // has_lomond_error, other lines may follow it, such as those of the process's children.
+  std::string flush_output(bool has_lomond_error);
 
  private:
   void copy_output();

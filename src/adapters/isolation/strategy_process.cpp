@@ -152,7 +152,7 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   const int recorded_error = monitor_.has_infrastructure_error.exchange(0);
   std::string reason = "the worker ended with " + describe_wait_status(wait_status);
   ProcessExit::Kind kind = is_termination_request(wait_status) ? kOutsideKill : kOwnExit;
-  if (const std::string error = log_.flush_output(); !error.empty()) reason += ": " + error;
+  if (const std::string error = log_.flush_output(recorded_error != 0); !error.empty()) reason += ": " + error;
   // Only Lomond's code runs before the first call, which is the constructor's.
   const bool is_lomond_error = recorded_error != 0 || monitor_.other_call_count == 0;
   if (is_lomond_error && is_error_status(wait_status)) kind = kInfrastructureError;

@@ -164,19 +164,21 @@ def test_changed_program_at_an_absolute_path_is_named(tmp_path, small_tape, dire
     run_program("replay", f"{run}:sim", "--strategy", "a")
 
 
-def test_change_of_a_program_during_a_run_seals_nothing(tmp_path, small_tape):
+@pytest.mark.parametrize("command", ["backtest", "run"])
+def test_change_of_a_program_during_a_run_seals_nothing(tmp_path, small_tape, command):
     tool = tmp_path / "tool"
     shutil.copy("/bin/true", tool)
     (tmp_path / "editor").hardlink_to(tool)  # The strategy's write to the program's own path would be private.
     write_subject(tmp_path, f"""os.system('{tool}')
 def get_size():
-    os.system('cd {tmp_path} && mkdir once && cp /bin/false editor')
+    # The write fails while another path's process executes the program.
+    os.system('cd {tmp_path} && flock lock sh -c "mkdir once && until cp /bin/false editor; do :; done"')
     return 7 + os.system('{tool}')""", "get_size()")
     spec, run = write_spec(tmp_path, small_tape, SPEC)
-    result = run_program("backtest", spec, "--output", run, expected_status=3)
-    assert f"the strategy executes {tool} by its absolute path" in result.stderr
+    result = run_program(command, spec, "--output", run, expected_status=3)
+    assert f"exit status 3: the strategy executes {tool} by its absolute path" in result.stderr
     shutil.copy("/bin/true", tool)
-    assert read_signals(run_backtest(tmp_path, small_tape)) == {"a": 7}
+    assert read_signals(run_spec(tmp_path, small_tape, SPEC, command=command)) == {"a": 7}
 
 
 def test_executed_script_has_the_commands_of_the_snapshot(tmp_path, small_tape):
