@@ -152,11 +152,13 @@ void LaunchMember::apply_configuration(const Configuration& configuration) {
   std::vector<NodeIndex> startable_nodes;
   std::vector<bool> is_window_holder;
   const std::size_t replica_count = count_replicas(plan_.setup);
+  published_locations_.resize(configuration.nodes.size());
   for (NodeIndex index = 0; index < configuration.nodes.size(); ++index) {
     const NodeAssignment& node = configuration.nodes[index];
     is_window_holder.push_back(configuration.is_window_holder(plan_.setup, index));
     // A replica's former address goes at once, so that no new process finds a quorum of abandoned disks.
-    if (node.ports || index < replica_count) {
+    const NodeLocation location{node.machine, node.ports};
+    if ((node.ports || index < replica_count) && std::exchange(published_locations_[index], location) != location) {
       // This comes first, because a replica reads it when it connects to a peer.
       table.is_colocated.at(index) = plan_.setup.are_colocated(node.machine, machine_);
       runner_->set_address(index, plan_.get_address(node));

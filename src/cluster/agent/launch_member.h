@@ -53,6 +53,8 @@ class LaunchMember final : PeerEnvironment {
   bool has_stopped() const { return has_stopped_; }
 
  private:
+  using NodeLocation = std::pair<MachineIndex, std::optional<NodePorts>>;
+
   void send_message(MachineIndex machine, const PeerMessage& message) override;
   void apply_configuration(const Configuration& configuration) override;
   void update_machines(const Configuration& configuration) override { plan_.update_machines(configuration); }
@@ -87,6 +89,7 @@ class LaunchMember final : PeerEnvironment {
   SessionLoadMeter session_load_meter_{plan_.cluster.record.spec};
   PaceMeter pace_meter_;
   std::optional<MembershipChange> membership_change_;
+  std::vector<std::optional<NodeLocation>> published_locations_;  // By node, as the node table has them.
   std::vector<BrokenLink> broken_links_;
   std::vector<NodeIndex> awaited_nodes_;
   AssignmentNumber saved_placement_version_ = 0;

@@ -30,7 +30,7 @@ ControlPeer::ControlPeer(const LaunchSetup& setup, MachineIndex machine, Machine
 void ControlPeer::start_launch(const Configuration& first) {
   if (committed_.version != 0) return;
   const Term term{0, first.voters.front()};
-  learn_commit({term, first});
+  learn_commit({term, first}, encode_value(first));
   follow_controller(term);
   if (term.machine != machine_) return;
   leadership_.emplace(
@@ -100,8 +100,10 @@ void ControlPeer::handle_heartbeat(MachineIndex sender, const ControlHeartbeat& 
   if (const auto& patch = heartbeat.committed;
       patch && heartbeat.version > committed_.version &&
       (patch->base_version == 0 || patch->base_version == committed_.version)) {
-    const Bytes base = patch->base_version == 0 ? Bytes() : encode_value(committed_);
-    learn_commit({heartbeat.term, decode_value<Configuration>(apply_patch(base, patch->data, kMaxConfigurationSize))});
+    const ByteSpan base = patch->base_version == 0 ? ByteSpan() : committed_encoding_;
+    Bytes encoding = apply_patch(base, patch->data, kMaxConfigurationSize);
+    Proposal proposal{heartbeat.term, decode_value<Configuration>(encoding)};
+    learn_commit(std::move(proposal), std::move(encoding));
   }
   follow_controller(heartbeat.term);
   if (heartbeat.version <= committed_.version) confirmation_time_ = now_;
@@ -124,9 +126,9 @@ void ControlPeer::handle_acceptance(MachineIndex sender, const Acceptance& accep
   leadership_->acceptors.insert(sender);
   const auto has_accepted = [this](MachineIndex voter) { return leadership_->acceptors.contains(voter); };
   if (!leadership_->proposal->configuration.is_quorum(has_accepted)) return;
-  const ConfigurationPatch patch{
-      committed_.version, make_patch(encode_value(committed_), encode_value(leadership_->proposal->configuration))};
-  learn_commit(*std::exchange(leadership_->proposal, std::nullopt));
+  Bytes encoding = encode_value(leadership_->proposal->configuration);
+  const ConfigurationPatch patch{committed_.version, make_patch(committed_encoding_, encoding)};
+  learn_commit(*std::exchange(leadership_->proposal, std::nullopt), std::move(encoding));
   leadership_->commit_time = now_;
   leadership_->full_patch.reset();
   for (MachineIndex machine = 0; machine < committed_.machines.size(); ++machine)
@@ -147,7 +149,7 @@ void ControlPeer::handle_report(MachineIndex sender, const MachineReport& report
   }
   if (report.version < committed_.version) {
     if (report.heartbeat_time >= leadership_->commit_time.value_or(kNever)) {
-      if (!leadership_->full_patch) leadership_->full_patch = {0, make_patch({}, encode_value(committed_))};
+      if (!leadership_->full_patch) leadership_->full_patch = {0, make_patch({}, committed_encoding_)};
       send_heartbeat(sender, leadership_->full_patch);
     }
     // With a wrong MTU, a machine answers heartbeats but never receives a configuration.
@@ -188,11 +190,12 @@ void ControlPeer::follow_controller(Term term) {
   if (leadership_ && leadership_->term < term) leadership_.reset();
 }
 
-void ControlPeer::learn_commit(const Proposal& proposal) {
+void ControlPeer::learn_commit(Proposal proposal, Bytes encoding) {
   if (proposal.configuration.version <= committed_.version || machine_ >= proposal.configuration.machines.size())
     return;
   if (proposal.get_rank() > accepted_.get_rank()) accepted_ = proposal;
-  committed_ = proposal.configuration;
+  committed_ = std::move(proposal.configuration);
+  committed_encoding_ = std::move(encoding);
   environment_.update_machines(committed_);
   environment_.apply_configuration(committed_);
 }

@@ -82,7 +82,8 @@ class ControlPeer {
   bool is_outdated(MachineIndex sender, const MachineReport& report);
   bool is_admitted() const;
   void follow_controller(Term term);
-  void learn_commit(const Proposal& proposal);
+  // `encoding` is that of the proposal's configuration.
+  void learn_commit(Proposal proposal, Bytes encoding);
   void send_report(MachineIndex controller, std::optional<Timestamp> heartbeat_time);
   void check_controller();
   void start_candidacy();
@@ -103,6 +104,7 @@ class ControlPeer {
   Term promised_;
   Proposal accepted_;
   Configuration committed_;
+  Bytes committed_encoding_;  // The base of the next patch.
 
   Term controller_term_;
   Timestamp contact_time_ = 0;  // With that controller.

@@ -47,9 +47,9 @@ std::vector<std::vector<MachineIndex>> Configuration::list_peer_machines(const L
 
 // A publisher has every slice, so a follower would only hold the others back. Engines have only the window.
 bool Configuration::is_window_holder(const LaunchSetup& setup, NodeIndex index) const {
+  if (nodes[index].machine == kNoMachine || !get_spec(setup, index).holds_window) return false;
   const SessionMove* move = find_move_to(index);
-  return nodes[index].machine != kNoMachine && get_spec(setup, index).holds_window &&
-         (move == nullptr || move->phase != MovePhase::kFollowing || setup.has_multicast_feed);
+  return move == nullptr || move->phase != MovePhase::kFollowing || setup.has_multicast_feed;
 }
 
 bool Configuration::is_quorum(const std::function<bool(MachineIndex)>& is_member) const {
