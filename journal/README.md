@@ -79,6 +79,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [control-plane](decisions/control-plane.md) | Who places nodes? | The launcher. **Partly superseded** by [controller](decisions/controller.md) | |
 | [controller](decisions/controller.md) | Where is the configuration kept? | Paxos in memory | Exclusion after 1.9 s |
 | [control-relays](decisions/control-relays.md) | How do the controller and the launcher reach 1,000 machines? | Through one relay for each 32 | 68 connections and 325 packets/s, against 1,000 and 5,005 |
+| [overload-timeouts](decisions/overload-timeouts.md) | How does a run survive agents that wait for their cores? | The silence timeouts follow the event delay of many machines | No false exclusion with 31 machines a core |
 | [control-plane-simulation](decisions/control-plane-simulation.md) | How are the launcher and the agents simulated? | Their own code, behind one `Platform` | 40 ms per schedule |
 | [step-profile](measurements/step-profile.md) | What does a step's CPU time consist of? | Events, TCP and cold memory; no part is large | 777 s for a tenth of a night |
 | [thousand-machines](measurements/thousand-machines.md) | What is serial at 1,000 machines? | 0.3 s at the start; the stop was cubic | With 300 strategies, ready after 8 to 9 s on 32 cores |

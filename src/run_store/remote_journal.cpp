@@ -13,6 +13,8 @@ namespace lomond {
 namespace {
 
 constexpr std::size_t kCopyThreadCount = 8;
+// Each change of a machine's route restarts its file servers, so one that has become direct stays so.
+constexpr ControlSettings kReaderSettings{.relay_return_interval = 24 * 3600 * kSecond};
 
 OpenRun make_read_request(const RunRecord& record) {
   OpenRun request{{.record = record, .is_read_only = true}};
@@ -62,7 +64,8 @@ RemoteJournal::RemoteJournal(const RunArchive& archive, const std::optional<Stor
       first_request_(make_read_request(archive.get_record())),
       placement_request_{archive.get_record().run_id, cluster_.machines, groups_.group_count * kGroupSize},
       launch_(placement ? StoredLaunch{.placement = placement} : find_latest_launch(archive)),
-      statuses_(placement_request_.replica_count, {.failure = "the replica's machine is not in the cluster file"}) {
+      statuses_(placement_request_.replica_count, {.failure = "the replica's machine is not in the cluster file"}),
+      remote_cluster_(loop_, cluster_.secret, kReaderSettings, failure_timeout_ / 4, failure_timeout_) {
   if (!launch_.placement)
     throw Error("{} has no {}, which locates its journal", archive.get_directory().string(), kPlacementFile);
   std::map<MachineIndex, std::vector<NodeIndex>> replicas;
@@ -73,7 +76,7 @@ RemoteJournal::RemoteJournal(const RunArchive& archive, const std::optional<Stor
         replica);
   }
   replicas.erase(kNoMachine);
-  for (const auto& [machine, nodes] : replicas) connect_machine(cluster_.machines[machine], nodes);
+  for (const auto& [machine, nodes] : replicas) connect_machine(machine, nodes);
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
     const std::stop_callback wake_loop(stop_token, [this] { loop_.post_callback([] {}); });
     while (!stop_token.stop_requested()) loop_.run_once();
@@ -175,7 +178,8 @@ std::map<NodeIndex, MachineIndex> RemoteJournal::find_adopted_replicas(const Pat
   return copies;
 }
 
-void RemoteJournal::connect_machine(const MachineSpec& machine, const std::vector<NodeIndex>& replicas) {
+void RemoteJournal::connect_machine(MachineIndex index, const std::vector<NodeIndex>& replicas) {
+  const MachineSpec& machine = cluster_.machines[index];
   std::optional<RemoteMachine>& remote = machines_.emplace_back();
   const auto set_failure = [this, &machine, replicas](const std::string& reason) {
     set_status(replicas, {.failure = fmt::format("machine {}: {}", machine.name, reason)});
@@ -195,7 +199,7 @@ void RemoteJournal::connect_machine(const MachineSpec& machine, const std::vecto
           }};
   set_status(replicas, {});
   try {
-    remote.emplace(loop_, machine, cluster_.secret, first_request_, failure_timeout_, std::move(handlers));
+    remote.emplace(remote_cluster_, index, resolve_machine(machine), first_request_, std::move(handlers));
   } catch (const Error& error) {
     set_failure(error.what());  // The name of a retired machine no longer resolves.
   }

@@ -32,7 +32,7 @@ class RemoteJournal {
  private:
   StoredLaunch find_latest_launch(const RunArchive& archive);
   std::map<NodeIndex, MachineIndex> find_adopted_replicas(const Path& directory) const;
-  void connect_machine(const MachineSpec& machine, const std::vector<NodeIndex>& replicas);
+  void connect_machine(MachineIndex index, const std::vector<NodeIndex>& replicas);
   void compare_placement(const std::vector<NodeIndex>& replicas, const StoredLaunch& stored);
   void handle_event(Machine& machine, const MachineEvent& event);
   void set_status(std::span<const NodeIndex> replicas, const DirectoryServerStatus& status);
@@ -53,6 +53,7 @@ class RemoteJournal {
   mutable std::condition_variable status_changed_;
   std::vector<DirectoryServerStatus> statuses_;
   EventLoop loop_;
+  RemoteCluster remote_cluster_;
   std::list<std::optional<RemoteMachine>> machines_;
   std::jthread thread_;
 };

@@ -6,6 +6,7 @@ namespace lomond {
 
 void LaunchPlan::update_machines(const Configuration& configuration) {
   configuration.update_machine_specs(setup.machines);
+  setup.timeouts.overload_factor = configuration.overload_factor;
   agents.resize(configuration.machines.size() - configuration.added_machines.size());
   std::ranges::transform(configuration.added_machines, std::back_inserter(agents), &AddedMachine::agent);
 }

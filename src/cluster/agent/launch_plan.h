@@ -19,7 +19,7 @@ struct LaunchPlan {
   std::uint64_t tape_size = 0;
   DirectoryId launcher_directory;
 
-  // Makes setup.machines and `agents` match the configuration.
+  // Makes setup.machines, setup.timeouts and `agents` match the configuration.
   void update_machines(const Configuration& configuration);
   // By machine, of the first placement and the other runs. That of an absent machine is infinite, so that it is no
   // relay.

@@ -26,6 +26,7 @@ PeerTransport::PeerTransport(EventLoop& loop, const SecretKey& secret, AgentList
 
 void PeerTransport::send_message(MachineIndex receiver, const PeerMessage& message,
                                  std::span<const MachineIndex> voters) {
+  router_.set_overload_factor(plan_.setup.timeouts.overload_factor);
   Link& link = links_[receiver];
   const PeerRequest request{plan_.cluster.record.run_id, plan_.number, machine_, message, receiver};
   if (message.index() >= kPeerRequestTypeCount) {
@@ -59,9 +60,10 @@ void PeerTransport::handle_request(ChannelId channel_id, const PeerRequest& requ
   handlers_.on_message(request.sender, request.message);
 }
 
-// It is so by the time of the next heartbeat.
+// Without an overload, it is so by the time of the next heartbeat.
 bool PeerTransport::is_overdue(MachineIndex machine) {
-  return links_[machine].first_unanswered_time < get_monotonic_time() - plan_.setup.settings.heartbeat_interval / 2;
+  const Duration timeout = plan_.setup.timeouts.overload_factor * plan_.setup.settings.heartbeat_interval / 2;
+  return links_[machine].first_unanswered_time < get_monotonic_time() - timeout;
 }
 
 // More late machines are no broken links but an overload or an outage, which forwarding would spread to the voters.

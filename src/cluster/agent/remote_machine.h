@@ -17,6 +17,8 @@ class RemoteCluster {
   RemoteCluster(EventLoop& loop, const SecretKey& secret, const ControlSettings& settings, Duration relay_timeout,
                 Duration loss_timeout, std::vector<double> loads = {});
 
+  void set_overload_factor(int factor) { router_.set_overload_factor(factor); }
+
  private:
   friend class RemoteMachine;
 

@@ -87,6 +87,7 @@ std::optional<Configuration> Controller::plan_configuration(const Configuration&
   ConfigurationDraft draft(setup_, view_, current);
   detect_end(draft);
   if (draft.phase == RunPhase::kRunning) {
+    overload_policy_.update_overload_factor(draft);
     machine_policy_.update_membership(draft);
     machine_policy_.exclude_slow_machines(draft);
     choose_replacements(draft);

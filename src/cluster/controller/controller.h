@@ -5,6 +5,7 @@
 #include "cluster/controller/link_policy.h"
 #include "cluster/controller/machine_policy.h"
 #include "cluster/controller/move_policy.h"
+#include "cluster/controller/overload_policy.h"
 #include "cluster/controller/pace_policy.h"
 #include "cluster/controller/replica_policy.h"
 #include "cluster/controller/state/peer_messages.h"
@@ -28,6 +29,7 @@ class Controller {
  private:
   const LaunchSetup& setup_;
   ClusterView view_;
+  OverloadPolicy overload_policy_;
   MachinePolicy machine_policy_;
   MovePolicy move_policy_;
   BalancePolicy balance_policy_;

@@ -42,6 +42,7 @@ class ClusterDeployment final : public Deployment {
     if (step_ == Step::kQuery && is_query_complete()) send_join_requests();
     if (step_ == Step::kJoin && have_machines_joined()) start_launch();
     if (step_ != Step::kRunning) return;
+    cluster_.set_overload_factor(get_timeouts().overload_factor);
     fetch_unknown_controller();
     check_controller();
   }

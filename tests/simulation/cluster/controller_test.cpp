@@ -201,6 +201,32 @@ TEST(ControllerTest, KeepsAMachineThatTheRunSaturates) {
   EXPECT_EQ(launch.get_latest().counters.machines_excluded, 0);
 }
 
+TEST(ControllerTest, WaitsLongerForAMachineOnlyWhileManyAreOverloaded) {
+  RunningLaunch launch(12);
+  const auto pause_machine = [&](MachineIndex machine, std::size_t overloaded_count, Duration settle_time) {
+    for (MachineIndex index = 0; index < launch.machines.size(); ++index)
+      launch.machines[index].load.event_delay = index < overloaded_count ? 50 * kMillisecond : 0;
+    launch.run_for(settle_time);
+    launch.machines[machine].paused_until = launch.now + 5 * kSecond;
+    launch.run_for(4 * kSecond);
+    const Machines excluded_machines = launch.list_excluded_machines();
+    launch.run_for(5 * kSecond);
+    return excluded_machines;
+  };
+  EXPECT_EQ(pause_machine(kWorker, 7, kSecond), Machines{kWorker});
+  EXPECT_EQ(pause_machine(kWorker + 1, 8, kSecond), Machines{});
+  EXPECT_EQ(pause_machine(kWorker + 2, 0, 65 * kSecond), Machines{kWorker + 2});
+}
+
+TEST(ControllerTest, ReplacesALostMachineDuringAnOverload) {
+  RunningLaunch launch(12);
+  for (SimulatedMachine& machine : launch.machines) machine.load.event_delay = kSecond;
+  launch.run_for(kSecond);
+  launch.machines[kWorker].power_off();
+  launch.run_for(13 * kSecond);
+  EXPECT_EQ(launch.list_excluded_machines(), Machines{kWorker});
+}
+
 TEST(ControllerTest, SubtractsItsOwnDelayFromRoundTrips) {
   RunningLaunch launch(6);
   launch.machines[launch.get_latest().voters.front()].load.event_delay = 150 * kMillisecond;

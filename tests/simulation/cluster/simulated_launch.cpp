@@ -118,6 +118,7 @@ void SimulatedMachine::apply_configuration(const Configuration& configuration) {
 void SimulatedMachine::update_machines(const Configuration& configuration) {
   launch_.resize_setup(configuration.machines.size() - configuration.added_machines.size());
   configuration.update_machine_specs(launch_.setup.machines);
+  launch_.setup.timeouts.overload_factor = configuration.overload_factor;
   machine_count_ = configuration.machines.size();
 }
 

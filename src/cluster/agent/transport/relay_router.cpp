@@ -194,7 +194,7 @@ class RelayRouter::Route final : public AgentConnection {
       return;
     }
     if (is_awaiting_ || !is_connected()) wait_time_ += interval;
-    if (circuit_->has_failed() || wait_time_ > router_.options_.timeout) connect_directly();
+    if (circuit_->has_failed() || wait_time_ > router_.overload_factor_ * router_.options_.timeout) connect_directly();
   }
 
   bool is_new() const { return !direct_ && !circuit_; }

@@ -26,6 +26,9 @@ class RelayRouter {
   std::unique_ptr<AgentConnection> connect_to_machine(MachineIndex machine, Endpoint endpoint,
                                                       AgentConnection::Handlers handlers);
 
+  // Multiplies Options::timeout; see ControlTimeouts.
+  void set_overload_factor(int factor) { overload_factor_ = factor; }
+
  private:
   class Route;
   class Circuit;
@@ -39,6 +42,7 @@ class RelayRouter {
   AgentTransport& transport_;
   const SecretKey secret_;
   const Options options_;
+  int overload_factor_ = 1;
   std::multimap<MachineIndex, Route*> routes_;
   std::map<std::size_t, std::weak_ptr<RelayClient>> relays_;  // By block. Its circuits own each.
   Timer new_route_timer_;

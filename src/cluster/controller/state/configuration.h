@@ -167,6 +167,7 @@ struct Configuration {
   std::vector<MachineEntry> machines;
   std::vector<AddedMachine> added_machines;  // The last of `machines`.
   std::uint32_t membership_change_count = 0;
+  int overload_factor = 1;            // Of every machine's ControlTimeouts.
   std::vector<NodeAssignment> nodes;  // Those of the topology, and then added_nodes.
   std::vector<NodeSpec> added_nodes;
   std::vector<SessionMove> moves;

@@ -22,9 +22,10 @@ inline constexpr Duration kMaxLeavingDuration = 25 * kSecond;
 
 struct ControlTimeouts {
   Duration failure = 10 * kSecond;  // The spec's failure_timeout.
+  int overload_factor = 1;          // See OverloadPolicy.
 
   // A machine that is silent for this long loses its nodes, except replicas whose disks their groups need.
-  constexpr Duration get_silence_timeout() const { return std::max(3 * kSecond, failure / 10 * 3); }
+  constexpr Duration get_silence_timeout() const { return std::max(overload_factor * 3 * kSecond, failure / 10 * 3); }
   // The same if other machines wait for it too. A controller that is silent for this long is replaced.
   constexpr Duration get_suspicion_timeout() const { return get_silence_timeout() / 2; }
   // A group then stops waiting for those disks too, and is rebuilt without them or ends the run.
@@ -46,6 +47,16 @@ struct ControlSettings {
   Duration heartbeat_interval = kControlHeartbeatInterval;
   // At most kMaxClockStep.
   Duration tick_interval = kControlTickInterval;
+
+  // If events wait longer for the agents of many machines, the silence timeout doubles with each doubling of the delay.
+  // The longest silence of an overloaded machine was about 100 times the delay that a tenth of the machines reached.
+  Duration max_normal_event_delay = 10 * kMillisecond;
+  // "Many" is this count, and one in that many.
+  std::size_t min_overloaded_machine_count = 8;
+  std::size_t machines_per_overloaded_machine = 10;
+  int max_overload_factor = 8;
+  // The factor is halved after it has been too high for this long.
+  Duration overload_decay_interval = 20 * kSecond;
 
   // A machine must be slow for this long. It exceeds a burst of the feed and the start of a host's workers.
   Duration min_slow_duration = 5 * kSecond;
