@@ -10,7 +10,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from machine_usage import UsageRecorder
+from machine_usage import PART_COUNT, UsageRecorder, subtract_samples
 from night import find_wrong_verdicts
 from night_inputs import PROGRAM, generate_tape, open_work_directory, write_spec
 from night_spec import FULL_MESSAGE_COUNT, draw_strategies
@@ -48,6 +48,16 @@ def print_run_times(output: Path, sweep_start_time: float) -> None:
           f"{counters.get('machines_excluded', 0)} exclusions", flush=True)
 
 
+def print_utilization(usage: UsageRecorder) -> None:
+    bounds = sorted({(len(usage.samples) - 1) * index // PART_COUNT for index in range(PART_COUNT + 1)})
+    shares = []
+    for start, end in zip(bounds, bounds[1:]):
+        usages = subtract_samples(usage.samples[end], usage.samples[start]).values()
+        seconds = [sum(column) for column in zip(*(machine[:3] for machine in usages))]
+        shares.append("/".join(f"{100 * value / max(sum(seconds), 1):.0f}" for value in seconds))
+    print("% busy/idle/stolen in parts of the sweep:", *shares, flush=True)
+
+
 def compare_times(arguments: argparse.Namespace, directory: Path) -> int:
     tapes = [directory / f"day{index}.itch" for index in range(arguments.days)]
     for index, tape in enumerate(tapes):
@@ -65,6 +75,7 @@ def compare_times(arguments: argparse.Namespace, directory: Path) -> int:
     for output in outputs:
         print_run_times(output, start_time)
     usage.print_usage(False)
+    print_utilization(usage)
     single_seconds = []
     for index, run in enumerate(runs[:arguments.single_runs]):
         outputs.append(Path(tempfile.mkdtemp(prefix="run-", dir=directory)))
