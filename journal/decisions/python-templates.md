@@ -30,6 +30,8 @@ unless a library has seeded them: a fork would otherwise make a strategy that re
 
 A walk over all modules changes their reference counts, which copies the shared pages. Avoiding two of them took an idle strategy with numpy from 19.5 to 12.7 MiB.
 A `backtest` of the 300 with numpy takes 28 CPU seconds with its template, and 77 without.
+With a840ca87, on 8 cores of a loaded machine and 20,000 messages, their `run` took 39.0, 38.1 and 40.2 CPU seconds. The largest sum of `Pss_Anon`, sampled twice a second, was 2.9, 3.9 and 4.1 GB.
+With a `numpy.loadtxt` in each constructor it was 5.2 GB, as with c61c2e72.
 
 ## Other interpreters
 

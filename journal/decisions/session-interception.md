@@ -47,14 +47,15 @@ The search of the text missed a path that a compressed file or an installed pack
 | Only a second observed construction, from the snapshot | Not built. It does not see callbacks, which the search does |
 | **That construction, if nothing else has decided** | Chosen. A distant file, a declared file that the constructor has not read, or a match of the search each make it unnecessary |
 
-The first version, in the commit "Find a strategy's use of original paths by a second construction", had the result in the build's hash, and each process still searched the text. That changed the names of builds, and repeated the collector's rule for near files.
-Version 8 stores one flag outside the hash. Strategies that share a build combine their traces, so the flag is set if one of them needs it.
+The first version (019c74fe) had the result in the build's hash, and each process still searched the text. That changed the names of builds, and repeated the collector's rule for near files.
+Version 8 (3fa53db8) stores one flag outside the hash. Strategies that share a build combine their traces, so the flag is set if one of them needs it.
 
 The second construction is the cost. 300 numpy strategies that read a file beside their script took 63.6, 61.1 and 59.5 CPU seconds, and 48.1, 45.7 and 45.5 with c61c2e72, in alternating runs on 8 cores
 of a machine with a load average of 125 to 227. That is 50 ms for each. A slow constructor delays the start by its own time once more.
 
 A listener cannot redirect `execve`, but it sees the call first. It compares the original program with the snapshot's, and a script's first line only, because the interpreter opens the path again and gets the copy.
 A difference ends the process as an infrastructure error, like a changed package. A halt would seal the session, so restoring the program could not continue it.
+At first, the run's last line lacked that message, because the waiting shell printed its own failure after it (a840ca87).
 
 ## Cost
 
