@@ -7,14 +7,15 @@ import subprocess
 import sys
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from export_hashes import print_export_hashes
 from machine_usage import UsageRecorder
 from night_inputs import PROGRAM, generate_tape, open_work_directory
-from night_spec import (ENVIRONMENT, FULL_MESSAGE_COUNT, Strategy, draw_news, draw_strategies, equalize_steps,
-                        format_kills, remove_orders, subscribe_to_news)
+from night_spec import (ENVIRONMENT, FIRST_DEFECTIVE_ORDER, FULL_MESSAGE_COUNT, Strategy, draw_news, draw_strategies,
+                        equalize_steps, format_kills, remove_orders, subscribe_to_news)
 
 TOTALS = ["feed_events", "order_messages", "fills", "cancel_fill_races",
           "peak_orders_in_flight", "timer_events", "one_shot_timer_events", "packets_sent", "packets_dropped",
@@ -98,11 +99,25 @@ def print_measurements(program: Path, output_directory: Path, counters: dict[str
     print(f"journal: {size / 3e9:.2f} GB per copy, sealed after {status['elapsed_seconds']:.1f} s")
 
 
-def find_wrong_verdicts(summary: dict[str, Any], strategies: list[Strategy]) -> list[str]:
-    verdicts = {row["name"]: (row["sim_vs_live"]["verdict"], row["live_vs_replay"]["verdict"])
-                for row in summary["strategies"]}
-    return [f"{strategy.name}: {verdicts.get(strategy.name)}" for strategy in strategies
-            if verdicts.get(strategy.name) != strategy.get_expected_verdicts()]
+def count_orders(program: Path, output_directory: Path, row: dict[str, Any], path: str) -> int:
+    """Returns the orders that a `clock_reader` submitted, or a lower bound of at least FIRST_DEFECTIVE_ORDER."""
+    min_count: int = row[path].get("order_messages", 0) // 2  # It cancels an order at most once.
+    if min_count >= FIRST_DEFECTIVE_ORDER:
+        return min_count
+    lines = subprocess.check_output([program, "export", f"{output_directory}:{path}", "--stream", "outputs",
+                                     "--strategy", row["name"], "--format", "jsonl"]).splitlines()
+    return sum(json.loads(line)["type"] == "submit" for line in lines)
+
+
+def find_wrong_verdicts(output_directory: Path, strategies: list[Strategy], program: Path = PROGRAM) -> list[str]:
+    rows = {row["name"]: row for row in json.loads((output_directory / "summary.json").read_text())["strategies"]}
+    wrong_verdicts = []
+    for strategy in strategies:
+        row = rows[strategy.name]
+        verdicts = row["sim_vs_live"]["verdict"], row["live_vs_replay"]["verdict"]
+        if verdicts != strategy.get_expected_verdicts(partial(count_orders, program, output_directory, row)):
+            wrong_verdicts.append(f"{strategy.name}: {verdicts}")
+    return wrong_verdicts
 
 
 def run_night(arguments: argparse.Namespace, directory: Path) -> int:
@@ -121,7 +136,7 @@ def run_night(arguments: argparse.Namespace, directory: Path) -> int:
     usage.print_usage(arguments.each_machine)
     quoter = next(row for row in summary["strategies"] if row["name"] == "busiest")
     print(f"busiest quoter: {quoter['live']['order_messages']:,} order messages")
-    wrong_verdicts = find_wrong_verdicts(summary, strategies)
+    wrong_verdicts = find_wrong_verdicts(output_directory, strategies, arguments.program)
     print(f"scale {arguments.scale}, seed {arguments.seed}: {len(wrong_verdicts)} wrong verdicts", *wrong_verdicts[:5])
     print(f"{seconds:.1f} s to the last verdict")
     if arguments.hashes:

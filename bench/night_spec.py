@@ -2,6 +2,7 @@
 
 import json
 import random
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 FULL_MESSAGE_COUNT = 800_000_000
@@ -13,6 +14,8 @@ OPENING_INSTRUMENT_COUNT = 1_990
 OPENING_SYMBOLS = [f"S{rank:04}" for rank in range(1, OPENING_INSTRUMENT_COUNT + 1)]
 NEWS_EPISODE_COUNT = 8
 NEWS_SHARES = (0.2, 0.5)
+# The default of a `clock_reader`, which is deterministic if it submits fewer orders.
+FIRST_DEFECTIVE_ORDER = 5
 
 ENVIRONMENT = """
 [environment]
@@ -71,9 +74,12 @@ class Strategy:
                           f"symbols = {json.dumps(self.symbols)}", f"parameters = {{ {parameters} }}", *self.settings,
                           *[FIXED_SIM_ENVIRONMENT] * self.is_reconciled])
 
-    def get_expected_verdicts(self) -> tuple[str, str]:
-        if self.strategy_type == "clock_reader":
+    def get_expected_verdicts(self, count_orders: Callable[[str], int]) -> tuple[str, str]:
+        """count_orders(path) returns the orders that it submitted, or any count from FIRST_DEFECTIVE_ORDER on."""
+        if self.strategy_type == "clock_reader" and count_orders("live") >= FIRST_DEFECTIVE_ORDER:
             return "strategy", "strategy"
+        if self.strategy_type == "clock_reader" and count_orders("sim") >= FIRST_DEFECTIVE_ORDER:
+            return "strategy", "identical"
         return "environment" if self.is_reconciled else "identical", "identical"
 
 

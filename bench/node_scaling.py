@@ -69,7 +69,7 @@ def measure_run(spec: Path, output_directory: Path, strategies: list[Strategy]) 
             time.sleep(0.1)
     seconds = time.monotonic() - start_time
     summary = json.loads((output_directory / "summary.json").read_text())
-    if wrong_verdicts := find_wrong_verdicts(summary, strategies):
+    if wrong_verdicts := find_wrong_verdicts(output_directory, strategies):
         sys.exit(f"wrong verdicts: {wrong_verdicts[:5]}")
     counters = summary["counters"]
     return (f"{seconds:.1f} s, start-up {counters['startup_ms']} ms, {counters['node_restarts']} restarts, "

@@ -103,11 +103,12 @@ def compare_modes(arguments: argparse.Namespace, workload: Workload) -> int:
               f"{read_usage().steal_seconds - steal_seconds:.0f} s of steal time,",
               ", ".join(f"{name} {counters.get(name, 0):,}" for name in COUNTERS))
         print("  CPU seconds:", format_counters(counters, "cpu_ms.", 1000), flush=True)
+        wrong_verdicts = find_wrong_verdicts(run, workload.strategies, arguments.program)
         if expected_totals is None:
             expected_totals, earlier_runs["earlier_run"] = select_totals(summary), run
         else:
             shutil.rmtree(run)
-        if find_wrong_verdicts(summary, workload.strategies) or select_totals(summary) != expected_totals:
+        if wrong_verdicts or select_totals(summary) != expected_totals:
             print(f"seed {arguments.seed}: a verdict is wrong, or a total differs from the first run's")
             return 1
     print(f"scale {arguments.scale}, seed {arguments.seed}: all verdicts are right, and all totals are equal")

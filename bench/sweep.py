@@ -81,8 +81,7 @@ def compare_times(arguments: argparse.Namespace, directory: Path) -> int:
         outputs.append(Path(tempfile.mkdtemp(prefix="run-", dir=directory)))
         single_seconds.append(time_command(arguments, "run", spec, "--output", outputs[-1], "--tape", run["tape_path"],
                                            f"--seed={run['seed']}"))
-    wrong_verdicts = [verdict for output in outputs
-                      for verdict in find_wrong_verdicts(json.loads((output / "summary.json").read_text()), strategies)]
+    wrong_verdicts = [verdict for output in outputs for verdict in find_wrong_verdicts(output, strategies)]
     print(f"{len(wrong_verdicts)} wrong verdicts", *wrong_verdicts[:5])
     print(f"sweep of {len(runs)} runs: {sweep_seconds:.1f} s")
     if single_seconds:

@@ -163,7 +163,7 @@ def measure_rate(arguments: argparse.Namespace, directory: Path) -> int:
         "feed_events", "order_messages", "packets_sent", "packets_dropped", "gap_requests", "tcp_replays",
         "dependent_commits", "node_restarts", "worker_restarts", "checkpoints_restored")))
     print("CPU seconds:", format_counters(counters, "cpu_ms.", 1000))
-    wrong_verdicts = find_wrong_verdicts(summary, strategies)
+    wrong_verdicts = find_wrong_verdicts(output_directory, strategies)
     print(f"rate {arguments.rate:,}, seed {arguments.seed}: {len(wrong_verdicts)} wrong verdicts", *wrong_verdicts[:5])
     return 0 if is_load_correct and not wrong_verdicts else 1
 
