@@ -1,6 +1,7 @@
 #include "journal/storage/disk_scanner.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/codec.h"
 #include "base/log.h"
@@ -82,6 +83,7 @@ void DiskScanner::scan_files(const Disk& disk) {
   // A replica that restarts from an older disk uses sequence numbers again, so nothing of the former log may remain.
   if (!std::ranges::all_of(kLogFiles, [&](FileId file) { return log_cursors_[file].is_valid(disk, file); })) {
     log_cursors_ = {};
+    log_frames_.clear();
     for (auto& [name, stream] : streams_) stream.logged_updates.clear();
   }
   scan_segments(disk);
@@ -104,9 +106,7 @@ void DiskScanner::scan_segments(const Disk& disk) {
     if (is_checked && !read_payload(disk, kSegmentFile, *frame)) return;
     const auto [update, records_size, identity] = decode_segment_metadata(*frame);
     check_frame_identity(disk, kSegmentFile, identity);
-    ScannedStream& stream = streams_[update.stream];
-    stream.log.load_segment(update, offset, records_size);
-    stream.logged_updates.erase(stream.logged_updates.begin(), stream.logged_updates.upper_bound(update.sequence));
+    streams_[update.stream].log.load_segment(update, offset, records_size);
     segment_cursor_ = {frame->get_end_offset(), offset, frame->header.checksum};
   }
 }
@@ -114,15 +114,18 @@ void DiskScanner::scan_segments(const Disk& disk) {
 void DiskScanner::scan_log(const Disk& disk, FileId file) {
   const std::optional<std::uint64_t> generation = read_generation(disk, file);
   Cursor& cursor = log_cursors_[file];
-  while (const std::optional<Frame> frame = read_identified_frame(disk, file, cursor.offset)) {
+  while (std::optional<Frame> frame = read_identified_frame(disk, file, cursor.offset)) {
     Decoder decoder(frame->metadata);
     if (decoder.read<std::uint64_t>() != generation) return;
+    const auto frame_index = static_cast<std::uint32_t>(log_frames_.size());
+    const std::size_t size = frame->metadata.size();
     while (!decoder.is_at_end()) {
-      auto [update, records] = read_logged_update(decoder);
+      const auto offset = static_cast<std::uint32_t>(size - decoder.get_remainder().size());
+      const StreamUpdate update = read_logged_update(decoder).update;
       ScannedStream& stream = streams_[update.stream];
-      const std::uint64_t sequence = update.sequence;
-      if (sequence > stream.log.sequence)
-        stream.logged_updates[sequence] = {std::move(update), Bytes(records.begin(), records.end())};
+      if (update.sequence <= stream.log.sequence) continue;
+      if (log_frames_.size() == frame_index) log_frames_.push_back(std::move(frame->metadata));
+      stream.logged_updates.push_back({update.sequence, frame_index, offset});
     }
     cursor = {align_log_size(frame->get_end_offset()), cursor.offset, frame->header.checksum, *generation};
   }
@@ -131,6 +134,7 @@ void DiskScanner::scan_log(const Disk& disk, FileId file) {
 std::vector<std::string> DiskScanner::list_streams() const {
   std::vector<std::string> names;
   for (const auto& [name, stream] : streams_) names.push_back(name);
+  std::ranges::sort(names);
   return names;
 }
 
@@ -149,11 +153,16 @@ StreamLog DiskScanner::load_stream(const Disk& disk, const std::string& stream) 
       log_error("{}", error.what());  // expected_length, below, sends the reader to the other copies.
     }
   }
-  for (const auto& [sequence, logged] : logged_updates) {
-    const StreamUpdate& update = logged.update;
+  std::map<std::uint64_t, Decoder> later_updates;  // By sequence.
+  for (const auto& [sequence, frame_index, offset] : logged_updates) {
+    if (sequence > stored_log.sequence)
+      later_updates[sequence] = Decoder(ByteSpan(log_frames_[frame_index]).subspan(offset));
+  }
+  for (auto& [sequence, decoder] : later_updates) {
+    const auto [update, records] = read_logged_update(decoder);
     const bool is_contiguous = update.first_index < log.state.record_count || update.first_digest == log.state.digest;
     if (sequence != log.sequence + 1 || !is_contiguous) break;
-    log.write_batch(update.make_batch(logged.records));
+    log.write_batch(update.make_batch(records));
     log.state = update.state;
     log.sequence = sequence;
   }

@@ -1,7 +1,7 @@
 // Reconstructs the streams of one replica from its files, which another process may be writing.
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "journal/storage/stream_log.h"
 
@@ -43,14 +43,16 @@ class DiskScanner {
   std::optional<std::string> find_log_damage(const Disk& disk) const;
 
  private:
+  // A log has up to a million, and a reader needs those of few streams, so they stay encoded.
   struct LoggedUpdate {
-    StreamUpdate update;
-    Bytes records;
+    std::uint64_t sequence;
+    std::uint32_t frame_index;  // In log_frames_.
+    std::uint32_t offset;
   };
 
   struct ScannedStream {
     StreamLog log;
-    std::map<std::uint64_t, LoggedUpdate> logged_updates;  // By sequence; only those that follow the segments.
+    std::vector<LoggedUpdate> logged_updates;  // As read. Later segments may cover some.
     std::optional<ManifestEntry> manifest_entry;
   };
 
@@ -68,7 +70,8 @@ class DiskScanner {
   void scan_log(const Disk& disk, FileId file);
 
   PayloadCheck payload_check_;
-  std::map<std::string, ScannedStream> streams_;
+  boost::unordered_flat_map<std::string, ScannedStream> streams_;
+  std::vector<Bytes> log_frames_;  // The metadata of those with a LoggedUpdate.
   Cursor segment_cursor_;
   std::array<Cursor, kLogFiles.size()> log_cursors_;
   std::optional<std::uint64_t> manifest_checksum_;
