@@ -1,5 +1,7 @@
 #include "adapters/checks/venue_audit.h"
 
+#include <map>
+
 #include "adapters/session/local_venue.h"
 #include "base/counters.h"
 #include "runtime/delivery/order_timing.h"
@@ -34,42 +36,63 @@ void erase_prefix(std::vector<Type>& values, std::size_t count) {
 
 class VenueAuditor {
  public:
-  VenueAuditor(const VenueAudit& audit, SliceSource& slices)
-      : audit_(audit),
-        is_stamped_(audit.config.has_stamps()),
+  VenueAuditor(const AuditedSession& session, SliceSource& slices)
+      : audit_(session.audit),
+        source_(*session.source),
+        is_stamped_(audit_.config.has_stamps()),
         slices_(slices),
-        timing_(audit.config),
-        venue_(audit.config, slices) {
-    if (is_resumed()) {
-      state_ = decode_value<AuditState>(audit.writer->get_checkpoint());
+        timing_(audit_.config),
+        venue_(audit_.config, slices) {
+    if (audit_.writer != nullptr && !audit_.writer->get_checkpoint().empty()) {
+      state_ = decode_value<AuditState>(audit_.writer->get_checkpoint());
+      has_read_header_ = true;
       ++get_counter("audits_resumed");
     } else {
-      state_.arrival_bound = state_.venue.watermark = audit.config.strategy.start_time;
+      state_.arrival_bound = state_.venue.watermark = audit_.config.strategy.start_time;
       state_.venue.slice_index = slices.find_slice(state_.venue.watermark);
     }
-    slices.release_slices(state_.venue.slice_index);
-    slice_ = slices.get_slice(state_.venue.slice_index).info;
   }
 
-  CheckResult audit_stream(RecordSource& source) {
-    if (!is_resumed() && !source.read_record()) return CheckAborted{"the session has not started"};
-    SessionEntry entry;
-    while (const auto record = source.read_record()) {
-      for (Decoder decoder(*record); !decoder.is_at_end();) {
-        state_.decoder.decode_entry(decoder, entry);
-        add_entry(entry);
-      }
-      if (is_stamped_) stamp_orders();
-      match_whole_slices();
+  // The audit needs no earlier slice.
+  SliceIndex get_slice_index() const { return state_.venue.slice_index; }
+
+  // Returns nullopt if the audit continues in the next slice.
+  std::optional<CheckResult> audit_slice() try {
+    const SliceInfo slice = slices_.get_slice(get_slice_index()).info;
+    if (!std::exchange(has_read_header_, true) && !source_.read_record())
+      return CheckAborted{"the session has not started"};
+    while (slice.is_last || (slice.end_time > state_.arrival_bound && !state_.is_finished)) {
+      if (is_at_end_) return finish_audit(slice);
       if (state_.orders.size() >= kMaxAuditBatchSize) match_orders(state_.arrival_bound);
       // The reports after a mismatch show whether one was dropped, repeated or reordered.
       if (has_mismatch_ && state_.expected_reports.size() >= ReportMismatch::kMaxReportCount) return make_mismatch();
+      read_record();
     }
-    return finish_audit();
+    match_orders(slice.end_time);
+    if (audit_.writer != nullptr &&
+        get_slice_index() / audit_.checkpoint_slices != slice.index / audit_.checkpoint_slices)
+      audit_.writer->write_checkpoint(encode_value(state_));
+    raise_arrival_bound(state_.venue.watermark);
+    return std::nullopt;
+  } catch (const HaltError& error) {
+    return CheckAborted{error.what()};
   }
 
  private:
-  bool is_resumed() const { return audit_.writer != nullptr && !audit_.writer->get_checkpoint().empty(); }
+  void read_record() {
+    const std::optional<ByteSpan> record = source_.read_record();
+    is_at_end_ = !record;
+    if (is_at_end_) {
+      // No further order follows, so the venue can run as far as the session has reports.
+      for (const ReportInput& saved : state_.saved_reports) raise_arrival_bound(saved.report.timestamp);
+      return;
+    }
+    for (Decoder decoder(*record); !decoder.is_at_end();) {
+      state_.decoder.decode_entry(decoder, entry_);
+      add_entry(entry_);
+    }
+    if (is_stamped_) stamp_orders();
+  }
 
   void add_entry(const SessionEntry& entry) {
     std::visit(
@@ -115,18 +138,6 @@ class VenueAuditor {
 
   void raise_arrival_bound(Timestamp time) { state_.arrival_bound = std::max(state_.arrival_bound, time); }
 
-  void match_whole_slices() {
-    while (!slice_.is_last && (slice_.end_time <= state_.arrival_bound || state_.is_finished)) {
-      const SliceIndex period_index = slice_.index / audit_.checkpoint_slices;
-      match_orders(slice_.end_time);
-      if (audit_.writer != nullptr && state_.venue.slice_index / audit_.checkpoint_slices != period_index)
-        audit_.writer->write_checkpoint(encode_value(state_));
-      slices_.release_slices(state_.venue.slice_index);
-      slice_ = slices_.get_slice(state_.venue.slice_index).info;
-      raise_arrival_bound(state_.venue.watermark);
-    }
-  }
-
   // Gives the venue the orders that arrive up to `watermark`.
   void match_orders(Timestamp watermark) {
     VenueCheckpoint& position = state_.venue;
@@ -157,11 +168,8 @@ class VenueAuditor {
     erase_prefix(state_.expected_reports, equal_count);
   }
 
-  CheckResult finish_audit() {
-    // No further order follows, so the venue can run as far as the session has reports.
-    for (const ReportInput& saved : state_.saved_reports) raise_arrival_bound(saved.report.timestamp);
-    match_whole_slices();
-    if (state_.is_finished) raise_arrival_bound(slice_.end_time);
+  CheckResult finish_audit(const SliceInfo& slice) {
+    if (state_.is_finished) raise_arrival_bound(slice.end_time);
     match_orders(state_.arrival_bound);
     if (state_.saved_reports.empty() && state_.expected_reports.empty()) return CheckPassed{};
     return make_mismatch();
@@ -174,12 +182,15 @@ class VenueAuditor {
   }
 
   const VenueAudit& audit_;
+  RecordSource& source_;
   const bool is_stamped_;
   SliceSource& slices_;
   OrderTiming timing_;
   LocalVenue venue_;
   AuditState state_;
-  SliceInfo slice_;  // The venue's current one.
+  SessionEntry entry_;
+  bool has_read_header_ = false;
+  bool is_at_end_ = false;  // Of the stream.
   bool has_venue_started_ = false;
   bool has_mismatch_ = false;
 };
@@ -187,11 +198,23 @@ class VenueAuditor {
 }  // namespace
 
 CheckResult run_venue_audit(const VenueAudit& audit, RecordSource& source, SliceSource& slices) {
-  try {
-    return VenueAuditor(audit, slices).audit_stream(source);
-  } catch (const HaltError& error) {
-    return CheckAborted{error.what()};
+  return run_venue_audits(std::array{AuditedSession{audit, &source}}, slices).front();
+}
+
+std::vector<CheckResult> run_venue_audits(std::span<const AuditedSession> sessions, SliceSource& slices) {
+  std::vector<CheckResult> results(sessions.size());
+  std::map<std::size_t, VenueAuditor> auditors;  // The unfinished ones, by index in `sessions`.
+  for (std::size_t index = 0; index < sessions.size(); ++index) auditors.try_emplace(index, sessions[index], slices);
+  while (!auditors.empty()) {
+    const auto next =
+        std::ranges::min_element(auditors, {}, [](const auto& entry) { return entry.second.get_slice_index(); });
+    slices.release_slices(next->second.get_slice_index());
+    if (std::optional<CheckResult> result = next->second.audit_slice()) {
+      results[next->first] = std::move(*result);
+      auditors.erase(next);
+    }
   }
+  return results;
 }
 
 }  // namespace lomond

@@ -17,4 +17,13 @@ struct VenueAudit {
 // the book index. Throws Error for a damaged journal.
 CheckResult run_venue_audit(const VenueAudit& audit, RecordSource& source, SliceSource& slices);
 
+struct AuditedSession {
+  VenueAudit audit;
+  RecordSource* source = nullptr;
+};
+
+// As run_venue_audit for each of `sessions`, whose strategies start at the same time. The audits take turns, so that
+// they need the same slices.
+std::vector<CheckResult> run_venue_audits(std::span<const AuditedSession> sessions, SliceSource& slices);
+
 }  // namespace lomond

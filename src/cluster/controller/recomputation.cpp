@@ -16,6 +16,14 @@ bool may_use_group(const ConfigurationDraft& draft, SessionAssignment session, s
                                     GroupVisit{session.strategy_index, session.path, group_index});
 }
 
+// The worker of the audits follows both `sim` and `live`.
+bool may_follow_group(const ConfigurationDraft& draft, SessionAssignment session, std::uint32_t group_index) {
+  const auto [path, strategy_index] = session;
+  return !has_dependent_steps(path) &&
+         (may_use_group(draft, {get_original_path(path), strategy_index}, group_index) ||
+          (is_audit(path) && may_use_group(draft, {SessionPath::kSim, strategy_index}, group_index)));
+}
+
 bool needs_engine_window(const LaunchSetup& setup) { return setup.has_multicast_feed || !setup.has_virtual_clock; }
 
 // The coordinator's window may move back, to slices that the engines have dropped and the hosts have passed.
@@ -117,8 +125,7 @@ void restart_group_users(ConfigurationDraft& draft, std::uint32_t group_index, M
   std::map<std::pair<std::uint32_t, SessionPath>, NodeIndex> hosts;
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
     for (const SessionAssignment& session : draft.list_sessions(index)) {
-      const SessionAssignment original{get_original_path(session.path), session.strategy_index};
-      if (!may_use_group(draft, session, group_index) && !may_use_group(draft, original, group_index)) continue;
+      if (!may_use_group(draft, session, group_index) && !may_follow_group(draft, session, group_index)) continue;
       NodeIndex& host = hosts.try_emplace({session.strategy_index, session.path}, index).first->second;
       if (draft.nodes[index].machine != kNoMachine || draft.nodes[host].machine == kNoMachine) host = index;
     }
@@ -128,8 +135,7 @@ void restart_group_users(ConfigurationDraft& draft, std::uint32_t group_index, M
   });
   for (const auto& [key, index] : hosts) {
     const auto [strategy_index, path] = key;
-    const bool may_have_read =
-        !has_dependent_steps(path) && may_use_group(draft, {get_original_path(path), strategy_index}, group_index);
+    const bool may_have_read = may_follow_group(draft, {path, strategy_index}, group_index);
     restart_writer(draft, index, lost_machine, has_survivor && !may_have_read);
     draft.session_rebuilds.push_back({{path, strategy_index}, draft.version});
   }

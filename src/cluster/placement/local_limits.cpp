@@ -25,9 +25,9 @@ std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) { retu
 // An upper bound on the needs of any `size` strategies.
 struct BatchDemand {
   BatchDemand(const RunSpec& spec, std::size_t strategy_count) : size(strategy_count) {
-    const std::size_t reconciled_count = std::ranges::count_if(
-        spec.strategies, [](const StrategySpec& strategy) { return strategy.sim != strategy.live; });
-    replay_count = size + 3 * std::min(size, reconciled_count);
+    const auto is_reconciled = [](const StrategySpec& strategy) { return strategy.sim != strategy.live; };
+    audit_count = std::min<std::size_t>(size, std::ranges::count_if(spec.strategies, is_reconciled));
+    replay_count = size + 2 * audit_count;
     process_count = (spec.cluster.has_predictors ? 4 : 2) * size + replay_count;
     host_count = spec.cluster.hosts != 0 ? spec.cluster.hosts : count_default_hosts(size);
   }
@@ -35,8 +35,8 @@ struct BatchDemand {
   std::size_t count_host_descriptors(std::size_t session_count) const {
     return kFixedDescriptorCount + kDescriptorsPerHostedSession * divide_rounding_up(session_count, host_count);
   }
-  // The relays have a connection to each session, and a file for those that commit.
-  std::size_t count_relay_descriptors() const { return 4 * size + replay_count; }
+  // The relays have a connection to each stream's writer, and a file for the sessions that commit.
+  std::size_t count_relay_descriptors() const { return 4 * size + replay_count + audit_count; }
   std::size_t count_descriptors() const {
     return std::max(count_host_descriptors(replay_count), count_host_descriptors(size) + count_relay_descriptors());
   }
@@ -50,6 +50,7 @@ struct BatchDemand {
   }
 
   std::size_t size;
+  std::size_t audit_count;  // Of the workers, each of which writes two streams.
   std::size_t replay_count;
   std::size_t process_count;
   std::uint32_t host_count;

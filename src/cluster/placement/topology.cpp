@@ -44,8 +44,7 @@ void add_hosts(const RunSpec& spec, SessionPath path, std::vector<NodeSpec>& nod
     std::vector<SessionAssignment>& sessions = nodes.at(first_index + get_host_index(spec, {path, index})).sessions;
     sessions.push_back({path, index});
     if (path != SessionPath::kReplay || spec.strategies[index].sim == spec.strategies[index].live) continue;
-    for (const auto check : {SessionPath::kReplaySim, SessionPath::kAuditSim, SessionPath::kAuditLive})
-      sessions.push_back({check, index});
+    for (const auto check : {SessionPath::kReplaySim, SessionPath::kAuditLive}) sessions.push_back({check, index});
   }
 }
 

@@ -18,6 +18,7 @@ inline constexpr std::array<std::string_view, 7> kRoleNames{"journal", "coordina
 inline constexpr auto kMachineRoleNames = std::span(kRoleNames).first<6>();
 
 // The last three are the checks of reconciliation. They follow the `sim` and `live` streams, on `replay` hosts.
+// No host has a session of kAuditSim: the worker of kAuditLive runs both audits, and seals its own stream last.
 enum class SessionPath : std::uint8_t { kLive, kSim, kReplay, kReplaySim, kAuditSim, kAuditLive };
 inline constexpr std::array<std::string_view, 6> kSessionPathNames{"live",       "sim",       "replay",
                                                                    "replay-sim", "audit-sim", "audit-live"};
@@ -28,7 +29,7 @@ constexpr std::string_view get_name(SessionPath path) { return kSessionPathNames
 inline constexpr std::array kHostPaths{SessionPath::kLive, SessionPath::kSim, SessionPath::kReplay};
 
 constexpr bool has_dependent_steps(SessionPath path) { return path == SessionPath::kLive || path == SessionPath::kSim; }
-constexpr bool is_audit(SessionPath path) { return path == SessionPath::kAuditSim || path == SessionPath::kAuditLive; }
+constexpr bool is_audit(SessionPath path) { return path == SessionPath::kAuditLive; }
 // Returns whether the path's workers match orders themselves.
 constexpr bool needs_book_index(SessionPath path) {
   return path == SessionPath::kSim || path == SessionPath::kLive || is_audit(path);
@@ -36,7 +37,7 @@ constexpr bool needs_book_index(SessionPath path) {
 
 // Returns kSim or kLive: the path itself, or the one that it follows.
 constexpr SessionPath get_original_path(SessionPath path) {
-  const bool is_sim = path == SessionPath::kSim || path == SessionPath::kReplaySim || path == SessionPath::kAuditSim;
+  const bool is_sim = path == SessionPath::kSim || path == SessionPath::kReplaySim;
   return is_sim ? SessionPath::kSim : SessionPath::kLive;
 }
 

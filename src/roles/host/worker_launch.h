@@ -8,6 +8,7 @@ namespace lomond {
 // The standard input of a worker process.
 struct WorkerLaunch {
   SessionConfig config;
+  std::optional<SessionConfig> audited_sim_config;  // For the worker of the audits.
   SessionAssignment assignment;
   ClusterShape shape;
   SecretKey key{};

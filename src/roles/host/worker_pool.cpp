@@ -68,6 +68,7 @@ WorkerLaunch WorkerPool::make_launch(SessionAssignment session) const {
   const NodeLaunch& launch = context_.get_launch();
   const StrategySpec& strategy = context_.get_spec().strategies[session.strategy_index];
   return {.config = get_original_path(session.path) == SessionPath::kSim ? strategy.sim : strategy.live,
+          .audited_sim_config = is_audit(session.path) ? std::optional(strategy.sim) : std::nullopt,
           .assignment = session,
           .shape = context_.get_spec().cluster,
           .key = launch.key,

@@ -92,8 +92,10 @@ class Worker {
       OrderLoop loop(config, venue);
       loop.set_prediction_reader(open_predictions());
       run_session(setup, store_, slices_, loop, get_page().monitor);
+    } else if (is_audit(path_)) {
+      run_audits();
     } else if (CheckWriter writer(store_, stream_); !writer.has_result()) {
-      run_check(setup, writer);
+      run_replay(setup, writer);
     }
     stop_activity_timer();
     exit_strategy_process(get_page().monitor);
@@ -194,17 +196,41 @@ class Worker {
   }
 
   // A restarted replay begins at on_start again, so that it never depends on the strategy's on_save.
-  void run_check(const SessionSetup& setup, CheckWriter& writer) {
+  void run_replay(const SessionSetup& setup, CheckWriter& writer) {
     CallMonitor& monitor = get_page().monitor;
     const auto save_result = [&](const CheckResult& result) { writer.write_result(result); };
     const auto source = writer.open_session(get_original_stream(), ReadMode::kFollowInBatches);
     if (monitor.fatal_call == CallMonitor::kFirstCall) {
       save_result(CheckAborted{monitor.fatal_reason.data()});
-    } else if (is_audit(path_)) {
-      save_result(run_venue_audit({launch_.config, &writer, launch_.shape.checkpoint_slices}, *source, slices_));
     } else {
       run_replay_check({launch_.config.strategy, setup.create_strategy, save_result}, *source, slices_, monitor);
     }
+  }
+
+  // Audits run no strategy's code, so both share this process. The host waits for the seal of stream_, the last one.
+  void run_audits() {
+    const std::string& name = launch_.config.strategy.name;
+    RelayedStream sim_audit = make_relayed_stream();
+    sim_audit.stream = get_session_stream(get_name(SessionPath::kAuditSim), name);
+    RelayedStore sim_store(*journal_, sim_audit);
+    CheckWriter sim_writer(sim_store, sim_audit.stream);
+    CheckWriter live_writer(store_, stream_);
+    std::vector<std::unique_ptr<RecordSource>> sources;
+    std::vector<AuditedSession> sessions;
+    const auto add_session = [&](SessionPath path, const SessionConfig& config, CheckWriter& writer) {
+      if (writer.has_result()) return;
+      sources.push_back(writer.open_session(get_session_stream(get_name(path), name), ReadMode::kFollowInBatches));
+      sessions.push_back({{config, &writer, launch_.shape.checkpoint_slices}, sources.back().get()});
+    };
+    add_session(SessionPath::kSim, launch_.audited_sim_config.value(), sim_writer);
+    add_session(SessionPath::kLive, launch_.config, live_writer);
+    const CallMonitor& monitor = get_page().monitor;
+    const std::vector<CheckResult> results =
+        monitor.fatal_call == CallMonitor::kFirstCall
+            ? std::vector<CheckResult>(sessions.size(), CheckAborted{monitor.fatal_reason.data()})
+            : run_venue_audits(sessions, slices_);
+    for (std::size_t index = 0; index < results.size(); ++index)
+      sessions[index].audit.writer->write_result(results[index]);
   }
 
   WorkerLaunch launch_;

@@ -292,10 +292,8 @@ TEST_F(WideStrategyTest, HasTheFastestMachinesToItselfWithPredictors) {
     if (node.sessions.empty()) names.emplace_back(get_name(node.role));
     for (const SessionAssignment session : node.sessions) names.push_back(get_stream(spec, session));
   }
-  const decltype(nodes) expected{{3, {"live/000"}},
-                                 {8, {"sim/000"}},
-                                 {13, {"replay/000", "replay-sim/000", "audit-sim/000", "audit-live/000"}},
-                                 {18, {"gateway"}}};
+  const decltype(nodes) expected{
+      {3, {"live/000"}}, {8, {"sim/000"}}, {13, {"replay/000", "replay-sim/000", "audit-live/000"}}, {18, {"gateway"}}};
   EXPECT_EQ(nodes, expected);
   EXPECT_EQ(publishers.size(), 4U);
   EXPECT_EQ(spec.cluster.busy_publishers, publishers);

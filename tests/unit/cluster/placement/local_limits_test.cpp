@@ -9,7 +9,7 @@ namespace {
 
 constexpr LocalLimits kDefaultLimits{20'000, 32'768};
 
-// Each strategy has six sessions.
+// Each strategy has five workers.
 ClusterShape fit_strategies(std::size_t count, const LocalLimits& limits, RunSpec spec = {}) {
   StrategySpec strategy;
   strategy.live.environment.feed_delay = DelayDistribution::make_constant(kSecond);
@@ -27,7 +27,7 @@ TEST(LocalLimits, DividesManyStrategiesIntoEqualBatches) {
 
 TEST(LocalLimits, AddsHostsBeforeItReducesBatches) {
   const ClusterShape shape = fit_strategies(300, {4096, 32'768});
-  EXPECT_EQ(std::pair(shape.batch_size, shape.hosts), std::pair(300U, 5U));
+  EXPECT_EQ(std::pair(shape.batch_size, shape.hosts), std::pair(300U, 4U));
   EXPECT_EQ(fit_strategies(300, {1024, 32'768}).batch_size, 100U);
   EXPECT_EQ(fit_strategies(300, {4096, 32'768}, {.cluster = {.hosts = 1}}).batch_size, 150U);
 }
