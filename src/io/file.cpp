@@ -61,6 +61,10 @@ FileDescriptor open_file(const Path& path, int flags, mode_t mode) {
   return FileDescriptor(check_system_call(::open(path.c_str(), flags | O_CLOEXEC, mode), operation));
 }
 
+FileDescriptor reopen_file(int descriptor, int flags) {
+  return open_file(fmt::format("/proc/self/fd/{}", descriptor), flags);
+}
+
 void write_all(int descriptor, ByteSpan bytes) {
   while (!bytes.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(::write(descriptor, bytes.data(), bytes.size()));

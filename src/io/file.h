@@ -34,6 +34,8 @@ class FileDescriptor {
 
 // Adds O_CLOEXEC to `flags`.
 FileDescriptor open_file(const Path& path, int flags, mode_t mode = 0644);
+// Opens the file or pipe of `descriptor` again, with its own flags and offset.
+FileDescriptor reopen_file(int descriptor, int flags);
 // Writes all of `bytes` to a blocking descriptor.
 void write_all(int descriptor, ByteSpan bytes);
 // Reads a blocking descriptor to its end.

@@ -19,6 +19,9 @@ constexpr Duration kLoginRefillInterval = kSecond;
 constexpr Duration kFileLockTimeout = 10 * kSecond;
 constexpr Duration kFileLockRetryDelay = 10 * kMillisecond;
 
+// The memory of a child is read again after this much of its CPU time, in which it grows by a few MiB at most.
+constexpr Duration kMemoryReadCpuInterval = 4 * kMillisecond;
+
 // One request takes about 20 ms of CPU time, but the template may share a core with a thousand processes.
 constexpr Duration kTemplateTimeout = 60 * kSecond;
 // The request blocks its host, so a running template is first given less. If it was only slow, that costs one start.

@@ -20,6 +20,7 @@
 #include "base/error.h"
 #include "io/descendant_reaper.h"
 #include "io/directory_guard.h"
+#include "io/io_intervals.h"
 #include "io/process_template.h"
 
 namespace lomond {
@@ -145,11 +146,11 @@ ProcessUsage ChildProcess::read_usage() {
   usage_.cpu_time = cpu_time;
   // Reading the memory sizes is the expensive part, and a process needs CPU time to change them.
   if (cpu_time < next_memory_read_cpu_time_) return usage_;
-  next_memory_read_cpu_time_ = cpu_time + kMillisecond;
+  next_memory_read_cpu_time_ = cpu_time + kMemoryReadCpuInterval;
 
-  if (!memory_statistics_.is_open()) memory_statistics_ = open_file(fmt::format("/proc/{}/statm", pid_), O_RDONLY);
+  const FileDescriptor statistics = open_file(fmt::format("/proc/{}/statm", pid_), O_RDONLY);
   std::array<char, 128> text{};
-  check_system_call(pread(memory_statistics_.get(), text.data(), text.size() - 1, 0), "cannot read statm");
+  check_system_call(read(statistics.get(), text.data(), text.size() - 1), "cannot read statm");
   std::size_t resident_page_count = 0;
   std::size_t shared_page_count = 0;
   std::sscanf(text.data(), "%*s %zu %zu", &resident_page_count, &shared_page_count);

@@ -97,7 +97,6 @@ class ChildProcess {
   bool is_group_leader_;
   pid_t pid_ = 0;
   FileDescriptor pid_descriptor_;
-  FileDescriptor memory_statistics_;  // /proc/PID/statm, once it has been read.
   clockid_t cpu_clock_ = 0;
   Duration next_memory_read_cpu_time_ = 0;
   ProcessUsage usage_;  // As of the last read, or the exit.

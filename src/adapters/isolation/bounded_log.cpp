@@ -23,13 +23,15 @@ BoundedLog::BoundedLog(EventLoop& loop, int target_descriptor, std::size_t max_s
       on_overflow_(std::move(on_overflow)) {
   std::array<int, 2> descriptors{};
   check_system_call(pipe2(descriptors.data(), O_CLOEXEC), "pipe2");
-  read_end_ = FileDescriptor(descriptors[0]);
-  write_end_ = FileDescriptor(descriptors[1]);
-  check_system_call(fcntl(read_end_.get(), F_SETFL, O_NONBLOCK), "F_SETFL");
-  loop_.watch_descriptor(read_end_.get(), EPOLLIN, [this](std::uint32_t) { copy_output(); });
+  const FileDescriptor read_end(descriptors[0]);
+  const FileDescriptor write_end(descriptors[1]);
+  pipe_ = reopen_file(read_end.get(), O_RDWR | O_NONBLOCK);
+  loop_.watch_descriptor(pipe_.get(), EPOLLIN, [this](std::uint32_t) { copy_output(); });
 }
 
-BoundedLog::~BoundedLog() { loop_.unwatch_descriptor(read_end_.get()); }
+BoundedLog::~BoundedLog() { loop_.unwatch_descriptor(pipe_.get()); }
+
+FileDescriptor BoundedLog::open_write_end() const { return reopen_file(pipe_.get(), O_WRONLY); }
 
 std::string BoundedLog::flush_output(bool has_lomond_error) {
   constexpr std::string_view kErrorPrefix = "lomond: ";
@@ -46,7 +48,7 @@ std::string BoundedLog::flush_output(bool has_lomond_error) {
 
 void BoundedLog::copy_output() {
   std::array<char, kLogPipeCapacity> buffer;
-  const ssize_t read_size = read(read_end_.get(), buffer.data(), buffer.size());
+  const ssize_t read_size = read(pipe_.get(), buffer.data(), buffer.size());
   if (read_size <= 0) return;
   const std::string_view text(buffer.data(), read_size);
   const std::size_t copied_size = std::min(text.size(), remaining_size_);

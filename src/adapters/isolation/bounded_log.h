@@ -13,7 +13,7 @@ class BoundedLog {
   BoundedLog& operator=(const BoundedLog&) = delete;
   ~BoundedLog();
 
-  int get_write_descriptor() const { return write_end_.get(); }
+  FileDescriptor open_write_end() const;
   // Call it when a process has ended. It also copies the last discarded bytes, which may explain a crash.
   // Returns MESSAGE if the output ends with the line "lomond: MESSAGE", and otherwise an empty string. With
   // has_lomond_error, other lines may follow it, such as those of the process's children.
@@ -27,8 +27,7 @@ class BoundedLog {
   int target_descriptor_;
   std::size_t remaining_size_;
   EventLoop::Callback on_overflow_;
-  FileDescriptor read_end_;
-  FileDescriptor write_end_;
+  FileDescriptor pipe_;  // Also open for writing, so that it reports no hang-up between two processes.
   bool has_overflowed_ = false;
   std::string tail_;
   std::size_t discarded_size_ = 0;  // Since the last flush_output.

@@ -58,7 +58,8 @@ StrategyProcess::StrategyProcess(EventLoop& loop, CallMonitor& monitor, Strategy
       }) {}
 
 void StrategyProcess::start_process(ChildOptions options, std::function<void(const ProcessExit&)> on_exit) {
-  options.log_descriptor = log_.get_write_descriptor();
+  const FileDescriptor log = log_.open_write_end();
+  options.log_descriptor = log.get();
   options.lifetime = ChildLifetime::kEndsWithDescendants;
   const FileDescriptor check_file = create_memory_file(sizeof(CallMonitor::CheckRecord));
   std::construct_at(failed_check_.emplace(check_file.get(), true).get_data<CallMonitor::CheckRecord>());

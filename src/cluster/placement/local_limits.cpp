@@ -10,8 +10,8 @@
 namespace lomond {
 namespace {
 
-// A page, a wake-up, both ends of the log's pipe, the process, and until it starts, the socket of an idle child.
-constexpr std::size_t kDescriptorsPerHostedSession = 6;
+// A page, a wake-up, the log's pipe, and the process or, until it starts, the socket of an idle child.
+constexpr std::size_t kDescriptorsPerHostedSession = 4;
 constexpr std::size_t kFixedDescriptorCount = 128;
 // Each further host builds books of its own.
 constexpr std::uint32_t kMaxAddedHostCount = 16;

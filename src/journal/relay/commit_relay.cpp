@@ -89,7 +89,7 @@ class CommitRelay::Implementation final : RelayEnvironment {
 
   bool answer_hello(Peer& peer, const FollowerHello& hello) {
     peer.tail = tails_.open_tail(hello.stream);
-    const FileDescriptor file = open_file(fmt::format("/proc/self/fd/{}", peer.tail->file.get()), O_RDONLY);
+    const FileDescriptor file = reopen_file(peer.tail->file.get(), O_RDONLY);
     return send_local_message(peer.socket, encode_value(true), std::array{file.get()});
   }
 

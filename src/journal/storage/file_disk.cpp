@@ -158,7 +158,7 @@ std::uint64_t FileDisk::find_durable_end(std::uint64_t offset) const {
   const FileDescriptor& cached_file = read_descriptors_[kSegmentFile];
   if (offset >= size || is_on_immutable_file_system(cached_file)) return size;
   flush_segments();
-  const FileDescriptor device_file = open_file(fmt::format("/proc/self/fd/{}", cached_file.get()), O_RDONLY);
+  const FileDescriptor device_file = reopen_file(cached_file.get(), O_RDONLY);
   if (!try_direct_io(device_file)) evict_clean_pages(device_file);
   std::vector<std::uint8_t, boost::alignment::aligned_allocator<std::uint8_t, kLogAlignment>> buffer(kDeviceReadSize);
   for (std::uint64_t start = offset / kLogAlignment * kLogAlignment; start < size; start += buffer.size()) {

@@ -12,10 +12,6 @@
 namespace lomond {
 namespace {
 
-FileDescriptor reopen_read_only(int descriptor) {
-  return open_file(fmt::format("/proc/self/fd/{}", descriptor), O_RDONLY);
-}
-
 // A session with a late start_time skips to its first slice at once, and waits there until the window reaches it.
 bool has_feed_started(const RingHeader& ring, const HostedSession& session) {
   const SliceIndex published_end = ring.windows[session.get_window_index()].published_end;
@@ -37,8 +33,8 @@ WorkerPool::Worker::Worker(WorkerPool& pool, SessionAssignment session)
 WorkerPool::WorkerPool(EventLoop& loop, NodeContext& context, int ring_descriptor, EventLoop::Callback on_demand_change)
     : loop_(loop),
       context_(context),
-      read_only_node_table_(reopen_read_only(kNodeTableDescriptor)),
-      read_only_ring_(reopen_read_only(ring_descriptor)),
+      read_only_node_table_(reopen_file(kNodeTableDescriptor, O_RDONLY)),
+      read_only_ring_(reopen_file(ring_descriptor, O_RDONLY)),
       ring_(read_only_ring_.get(), false),
       on_demand_change_(std::move(on_demand_change)),
       seal_checker_(loop, context.get_directory()),

@@ -26,10 +26,10 @@ TEST(LocalLimits, DividesManyStrategiesIntoEqualBatches) {
 }
 
 TEST(LocalLimits, AddsHostsBeforeItReducesBatches) {
-  const ClusterShape shape = fit_strategies(300, {4096, 32'768});
-  EXPECT_EQ(std::pair(shape.batch_size, shape.hosts), std::pair(300U, 4U));
+  const ClusterShape shape = fit_strategies(300, {3072, 32'768});
+  EXPECT_EQ(std::pair(shape.batch_size, shape.hosts), std::pair(300U, 7U));
   EXPECT_EQ(fit_strategies(300, {1024, 32'768}).batch_size, 100U);
-  EXPECT_EQ(fit_strategies(300, {4096, 32'768}, {.cluster = {.hosts = 1}}).batch_size, 150U);
+  EXPECT_EQ(fit_strategies(300, {3072, 32'768}, {.cluster = {.hosts = 1}}).batch_size, 150U);
 }
 
 TEST(LocalLimits, LeavesHalfOfTheProcessesUnused) { EXPECT_EQ(fit_strategies(300, {20'000, 1200}).batch_size, 100U); }
