@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include <map>
+
 #include "base/planted_bug.h"
 #include "base/profiling/activity_timer.h"
 #include "base/profiling/commit_hops.h"
@@ -206,8 +208,8 @@ class LocalFollower final : public RecordSource {
 
   std::optional<ByteSpan> read_record() override {
     if (is_bug_planted("skip_followed_record")) {
-      static int record_count = 0;
-      if (++record_count == 40) read_record();
+      static std::map<std::string, int> record_counts;
+      if (++record_counts[stream_] == 40) read_record();
     }
     if (decoder_.is_at_end() && !is_sealed_) read_tail();
     if (!decoder_.is_at_end()) return decoder_.read<ByteSpan>();

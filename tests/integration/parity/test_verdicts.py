@@ -99,7 +99,7 @@ def test_followers_that_skip_a_record_accuse_neither_the_strategy_nor_the_venue(
 
 
 def test_checks_survive_kills_of_their_host_and_workers(tmp_path, tape, noisy_run):
-    """Each kill of a worker selects the next of the four on the replay host."""
+    """Each kill of a worker selects the next of the three on the replay host."""
     faults = [("kill_worker", progress) for progress in (0.3, 0.35, 0.4, 0.45)] + [("kill", 0.8)]
     text = NOISY_ENVIRONMENT + QUIET_SIM + QUOTER + "[cluster]\nslice_messages = 1000\ncheckpoint_slices = 2\n"
     for action, progress in faults:

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "adapters/checks/venue_audit.h"
 #include "adapters/session/venue_log.h"
 #include "base/counters.h"
 #include "io/temporary_directory.h"
@@ -193,6 +194,46 @@ TEST_F(ComparisonTest, AuditResumesFromEachCheckpointWithTheSameResult) {
       EXPECT_EQ(get_counter("audits_resumed") - resumed_count, kCheckpointCount);
     }
   }
+}
+
+// Records the most slices that a consumer has needed at once.
+class SpanMeter final : public SliceSource {
+ public:
+  explicit SpanMeter(std::unique_ptr<SliceSource> source) : source_(std::move(source)) {}
+
+  const SliceView& get_slice(SliceIndex index) override {
+    max_span = std::max(max_span, index + 1 - released_index);
+    return source_->get_slice(index);
+  }
+  void release_slices(SliceIndex index) override { source_->release_slices(released_index = index); }
+  SliceIndex find_slice(Timestamp time) override { return source_->find_slice(time); }
+  Bytes fetch_snapshot(PartitionId partition, Timestamp time) override {
+    return source_->fetch_snapshot(partition, time);
+  }
+
+  SliceIndex max_span = 0;
+  SliceIndex released_index = 0;
+
+ private:
+  std::unique_ptr<SliceSource> source_;
+};
+
+TEST_F(ComparisonTest, AuditsThatTakeTurnsHaveTheirOwnResultsAndShareSlices) {
+  TestRun run(get_tape());
+  run.run_path("sim", kConfig);
+  run.run_path("live", make_noisy_config(), {Defect::kFillPrice, 100});
+  const CheckResult live_result = run.store_audit("live", "audit-live");
+  ASSERT_TRUE(std::holds_alternative<ReportMismatch>(live_result));
+  const SessionScan sim = run.scan_path("sim");
+  const SessionScan live = run.scan_path("live");
+  const std::array sources{live.open_records(0), sim.open_records(0)};
+  const std::array sessions{AuditedSession{{live.get_config()}, sources[0].get()},
+                            AuditedSession{{sim.get_config()}, sources[1].get()}};
+  SpanMeter slices(run.get_reader().open_slices(kConfig.strategy.symbols, true));
+  EXPECT_EQ(encode_value(run_venue_audits(sessions, slices)),
+            encode_value(std::vector<CheckResult>{live_result, CheckPassed{}}));
+  EXPECT_GE(slices.released_index, 8U);
+  EXPECT_LE(slices.max_span, 2U);
 }
 
 TEST_F(ComparisonTest, AuditDiscardsACheckpointOfOtherRecords) {
