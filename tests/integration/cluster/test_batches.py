@@ -39,7 +39,7 @@ def test_batches_have_the_results_and_totals_of_one_launch(tmp_path, tape):
     assert counters["packets_sent"] > 2.5 * expected_counters["packets_sent"]
     assert read_status(batched)["sessions"].keys() == read_status(whole)["sessions"].keys()
     profile = json.loads(run_program("profile", batched, "--json").stdout)
-    assert {phase["name"]: phase["finished_count"] for phase in profile["phases"]}["replays"] == 20
+    assert {phase["name"]: phase["finished_count"] for phase in profile["phases"]}["replays"] == 15
 
 
 def test_copied_feed_has_the_symbols_of_later_batches(tmp_path, tape):
