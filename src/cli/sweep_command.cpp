@@ -72,6 +72,7 @@ ExitStatus run_sweep_command(const Arguments& arguments) {
                        !arguments.has_option("--jobs")};
   for (PlannedRun& run : runs) run.is_finished = is_run_finished(options.directory / run.get_directory());
   if (arguments.has_option("--cluster")) divide_cluster(get_cluster_file(arguments), spec, runs, options);
+  choose_feed_sources(runs, options.directory, options.divided_cluster.has_value());
   for (const std::string& name : arguments.values.at("--strategy"))
     options.run_arguments.insert(options.run_arguments.end(), {"--strategy", name});
   const FileDescriptor lock = claim_sweep_directory(options.directory, spec);

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "spec/run_archive.h"
 
 namespace lomond {
 namespace {
@@ -26,7 +27,7 @@ std::vector<PlannedRun> plan_sweep(const RunSpec& spec, std::span<const std::str
   for (const std::string& tape : tapes) {
     const Path path = std::filesystem::absolute(tape).lexically_normal();
     if (std::ranges::count(runs, path, &PlannedRun::tape) > 0) throw InputError("--tapes names {} twice", tape);
-    ++name_counts[runs.emplace_back(make_tape_name(path), path, spec.seed).tape_name];
+    ++name_counts[runs.emplace_back(make_tape_name(path), path, spec.seed, runs.size()).tape_name];
   }
   for (PlannedRun& run : runs) {
     if (name_counts.at(run.tape_name) == 1) continue;
@@ -38,11 +39,25 @@ std::vector<PlannedRun> plan_sweep(const RunSpec& spec, std::span<const std::str
       // A journal cannot pace the wall clock, and a tape on another machine may be beside a sequencer that lacks the
       // sweep's directory.
       const bool shares_feed = spec.clock == ClockMode::kVirtual && std::filesystem::exists(runs[index].tape);
-      runs.push_back({runs[index].tape_name, runs[index].tape, spec.seed + seed_index,
+      runs.push_back({runs[index].tape_name, runs[index].tape, spec.seed + seed_index, index,
                       shares_feed ? std::optional(index) : std::nullopt});
     }
   }
   return runs;
+}
+
+void choose_feed_sources(std::span<PlannedRun> runs, const Path& directory, bool is_cluster_divided) {
+  for (PlannedRun& run : runs) {
+    if (!run.feed_run_index) continue;
+    bool reads_tape = is_cluster_divided;
+    try {
+      const Path source = RunArchive(directory / run.get_directory()).get_spec().tape_path;
+      reads_tape = source.filename() != runs[*run.feed_run_index].get_directory().filename();
+    } catch (const Error&) {
+      // The run has not started, or its own command reports the damage.
+    }
+    if (reads_tape) run.feed_run_index.reset();
+  }
 }
 
 }  // namespace lomond

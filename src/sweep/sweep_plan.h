@@ -13,6 +13,7 @@ struct PlannedRun {
   std::string tape_name;  // Unique among the tapes, and safe in a path or link.
   Path tape;
   std::uint64_t seed = 0;
+  std::size_t tape_index = 0;
   // The run with the same tape whose journal supplies the feed. Without one, it reads the tape.
   std::optional<std::size_t> feed_run_index;
   bool is_finished = false;  // By an earlier command, so it needs no machines.
@@ -24,5 +25,9 @@ struct PlannedRun {
 // The seeds count from the spec's. The runs that read a tape come first. Throws InputError for a repeated tape, or for
 // too many runs.
 std::vector<PlannedRun> plan_sweep(const RunSpec& spec, std::span<const std::string> tapes, std::uint64_t seed_count);
+
+// A run that has started keeps the source of its feed. With is_cluster_divided, the others read the tape, because a
+// journal on saturated machines supplies its feed too late. `directory` is the sweep's.
+void choose_feed_sources(std::span<PlannedRun> runs, const Path& directory, bool is_cluster_divided);
 
 }  // namespace lomond

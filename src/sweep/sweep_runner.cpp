@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <csignal>
+#include <ranges>
 
 #include "base/diagnostic.h"
 #include "base/text/text.h"
@@ -100,11 +101,20 @@ class SweepRunner {
       if (!child.has_feed && !runs_[index].feed_run_index && !waiting_runs_.empty())
         child.has_feed = has_journalled_feed(get_directory(index), child.process->get_pid());
     }
-    while (true) {
-      const auto next = std::ranges::find_if(waiting_runs_, std::bind_front(&SweepRunner::has_feed, this));
-      if (next == waiting_runs_.end() || !can_add_run()) return;
-      start_run(waiting_runs_.extract(next).value());
+    while (const std::optional<std::size_t> index = find_next_run()) {
+      if (!can_add_run()) return;
+      waiting_runs_.erase(*index);
+      start_run(*index);
     }
+  }
+
+  // The runs that read one tape start together, so that they share the page cache.
+  std::optional<std::size_t> find_next_run() const {
+    auto ready_runs = std::views::filter(waiting_runs_, std::bind_front(&SweepRunner::has_feed, this));
+    if (ready_runs.empty()) return std::nullopt;
+    return std::ranges::min(ready_runs, {}, [this](std::size_t index) {
+      return runs_[index].feed_run_index ? runs_.size() + index : runs_[index].tape_index;
+    });
   }
 
   std::size_t count_unfinished_waiting_runs() const {

@@ -212,9 +212,23 @@ def test_runs_divide_a_cluster_and_equal_local_runs(tmp_path, network, tapes, da
         finish_program(sweep)
     assert (len(first_machines), len(second_machines), first_machines & second_machines) == (4, 4, set())
     assert digest_exports(runs[1]) == digest_exports(run_spec(tmp_path, tapes[1], text, "--seed", seed_count - 1))
-    if seed_count > 1:
-        assert read_summary(runs[1])["run"]["tape"] == "seed-0"
-        assert len({(run / "tape-profile.bin").read_bytes() for run in runs}) == 1
+    assert read_summary(runs[1])["run"]["tape"] == tapes[1].name
+
+
+def test_later_seed_copies_the_running_feed_if_the_cluster_is_not_divided(tmp_path, network, tapes):
+    network.start_machines(4, MACHINES.replace("[1-8]", "[1-3]").replace('9"', '4"'))
+    text = write_held_quoters(tmp_path)
+    runs = [tmp_path / "sweep/runs/_b_tuesday.itch" / name for name in ("seed-0", "seed-1")]
+    with start_program(*write_sweep_spec(tmp_path, text), "--tapes", tapes[1], "--seeds", 2, "--jobs", 2, "--cluster",
+                       network.cluster_file) as sweep:
+        try:
+            wait_for_start(runs)
+        finally:
+            (tmp_path / "hold").unlink()
+        finish_program(sweep)
+    assert digest_exports(runs[1]) == digest_exports(run_spec(tmp_path, tapes[1], text, "--seed", 1))
+    assert read_summary(runs[1])["run"]["tape"] == "seed-0"
+    assert len({(run / "tape-profile.bin").read_bytes() for run in runs}) == 1
 
 
 def test_edit_of_the_cluster_file_reaches_the_running_runs(tmp_path, network, tapes):
@@ -247,7 +261,8 @@ def test_interrupted_sweep_resumes_on_the_machines_of_its_runs(tmp_path, network
     text = QUOTERS + write_strategies(tmp_path, {"held": HELD_AT_START.format(str(tmp_path / "hold"))})
     command = [*write_sweep_spec(tmp_path, text), "--tapes", *tapes, "--seeds", 2, "--cluster", network.cluster_file]
     (tmp_path / "hold").touch()
-    runs = [tmp_path / "sweep/runs" / name / "seed-0" for name in ("monday.itch", "_b_tuesday.itch")]
+    # The seeds of a day start together.
+    runs = [tmp_path / "sweep/runs/monday.itch" / name for name in ("seed-0", "seed-1")]
     with start_program(*command, "--jobs", 2) as sweep:
         try:
             wait_for_start(runs)
