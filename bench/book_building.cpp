@@ -1,5 +1,5 @@
 // Measures book building in CPU time per message, on slices split into partitions as in a run.
-// The splitting is not timed; feed_stages measures it. Only the index links orders into queues.
+// The splitting is not timed; feed_stages measures it. Validation keeps no levels, and only the index has queues.
 // Usage: book_building [TAPE]. Without a tape it uses generated ones with 50 and 2,000 equally busy instruments.
 #include <ctime>
 
@@ -20,7 +20,7 @@ struct Mode {
 };
 
 constexpr Mode kModes[] = {{"nothing selected", false, true, false},
-                           {"books only", true, false, false},
+                           {"validation", true, false, false},
                            {"events", true, true, false},
                            {"events and index", true, true, true}};
 

@@ -8,6 +8,7 @@ namespace lomond {
 
 void HistoryWriter::write_history(OrderBook& book, MessageBatch messages, const InstrumentSections& sections,
                                   std::span<std::uint8_t> image) {
+  book.restore_levels();
   if (links_.empty()) build_queues(book);
   orders_ = sections.orders.get_elements(image).data();
   const std::span<const BookOrder> initial_orders = book.get_orders();

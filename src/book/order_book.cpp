@@ -85,10 +85,11 @@ std::uint8_t hash_price(std::uint32_t price) { return price * 0x9DBDFEA84145DD5C
 }  // namespace
 
 void OrderBook::preload_arrays(std::size_t message_count) const {
+  preload_memory(references_.get_recent_memory(), message_count);
+  if (!has_levels_) return;
   for (const auto memory :
-       {references_.get_recent_memory(), std::as_bytes(std::span(levels_)),
-        std::as_bytes(std::span<const std::uint16_t>(level_cache_)), std::as_bytes(std::span(free_levels_)),
-        ladders_[0].get_memory(), ladders_[1].get_memory()}) {
+       {std::as_bytes(std::span(levels_)), std::as_bytes(std::span<const std::uint16_t>(level_cache_)),
+        std::as_bytes(std::span(free_levels_)), ladders_[0].get_memory(), ladders_[1].get_memory()}) {
     preload_memory(memory, message_count);
   }
 }
@@ -129,6 +130,37 @@ template <typename History>
   return new_level;
 }
 
+template <typename History>
+[[gnu::always_inline]] inline LevelIndex OrderBook::get_level(Side side, std::uint32_t price, History& history) {
+  const std::uint64_t side_and_price = std::uint64_t{get_side_index(side)} << 32 | price;
+  std::uint16_t& cached_level = level_cache_[hash_price(price)];
+  LevelIndex level = cached_level;
+  if (levels_[level].side_and_price != side_and_price) [[unlikely]] {
+    level = find_or_add_level({.side_and_price = side_and_price}, history);
+    cached_level = static_cast<std::uint16_t>(level);
+  }
+  return level;
+}
+
+void OrderBook::restore_levels() {
+  if (std::exchange(has_levels_, true)) return;
+  NoHistory history;
+  for (BookOrder& order : orders_) {
+    if (order.shares == 0) continue;
+    order.level = get_level(get_side(order), order.price, history);
+    levels_[order.level].quantity += order.shares;
+  }
+}
+
+void OrderBook::discard_levels() {
+  if (!std::exchange(has_levels_, false)) return;
+  for (BookOrder& order : orders_) order.level = get_side_index(get_side(order));
+  levels_.resize(ladders_.size());
+  free_levels_.clear();
+  ladders_ = {PriceLadder(0), PriceLadder(1)};
+  level_cache_ = {};
+}
+
 [[gnu::noinline]] void OrderBook::remove_level(LevelIndex level) {
   const Level removed = std::exchange(levels_[level], {});
   ladders_[get_side_index(removed.get_side())].erase_level(get_price_rank(removed.get_side(), removed.get_price()));
@@ -142,7 +174,7 @@ template <typename History>
 }
 
 // Adds an order on event.side.
-template <typename History>
+template <bool kHasLevels, typename History>
 [[gnu::always_inline]] inline void OrderBook::add_order(std::uint64_t reference, std::uint32_t price,
                                                         std::uint32_t shares, MarketEvent& event, History& history) {
   if (price == 0 || shares == 0) {
@@ -159,25 +191,21 @@ template <typename History>
     throw_inconsistency(event.key, event.instrument_id, "duplicate order reference {}", reference);
   }
 
-  const std::uint64_t side_and_price = std::uint64_t{get_side_index(event.side)} << 32 | price;
-  std::uint16_t& cached_level = level_cache_[hash_price(price)];
-  LevelIndex level = cached_level;
-  if (levels_[level].side_and_price != side_and_price) [[unlikely]] {
-    level = find_or_add_level({.side_and_price = side_and_price}, history);
-    cached_level = static_cast<std::uint16_t>(level);
-    if (is_half_cent_price(price) && event.key < notes_.half_cent_key) notes_.half_cent_key = event.key;
-  }
+  const LevelIndex level = kHasLevels ? get_level(event.side, price, history) : get_side_index(event.side);
   const TapeKey key = event.key;
+  if (is_half_cent_price(price)) [[unlikely]] {
+    notes_.half_cent_key = std::min(notes_.half_cent_key, key);
+  }
   orders_[slot] = {key, reference, price, shares, level};
   history.add_order(slot, {key, reference, price, shares, level});
 
   event.order_reference = reference;
   event.price = price;
   event.quantity = shares;
-  event.level_quantity = saturate_quantity(levels_[level].quantity += shares);
+  if constexpr (kHasLevels) event.level_quantity = saturate_quantity(levels_[level].quantity += shares);
 }
 
-template <bool kIsDelete, typename History>
+template <bool kHasLevels, bool kIsDelete, typename History>
 [[gnu::always_inline]] inline void OrderBook::remove_shares(itch::MessageView message, MarketEvent& event,
                                                             History& history) {
   const std::uint64_t reference = message.get_order_reference();
@@ -192,7 +220,7 @@ template <bool kIsDelete, typename History>
   }
   const bool is_removed = (order.shares -= shares) == 0;
   const LevelIndex level = order.level;
-  const std::uint64_t level_quantity = levels_[level].quantity -= shares;
+  const std::uint64_t level_quantity = kHasLevels ? levels_[level].quantity -= shares : 0;
 
   event.side = levels_[level].get_side();
   event.order_key = order.key;
@@ -205,10 +233,10 @@ template <bool kIsDelete, typename History>
   references_.erase_order(reference, position);
   history.remove_order(position.slot, level);
   free_slots_.push_back(OrderSlot{position.slot});
-  if (level_quantity == 0) remove_level(level);
+  if (kHasLevels && level_quantity == 0) remove_level(level);
 }
 
-template <typename History>
+template <bool kHasLevels, typename History>
 [[gnu::always_inline]] inline void OrderBook::apply_message(itch::MessageView message, MarketEvent& event,
                                                             History& history) {
   event = {.key = message.get_key(), .instrument_id = message.get_stock_locate()};
@@ -216,7 +244,7 @@ template <typename History>
   const char type = message.get_type();
   if (type == itch::kOrderDelete) {
     event.type = MarketEventType::kCancel;
-    remove_shares<true>(message, event, history);
+    remove_shares<kHasLevels, true>(message, event, history);
   } else if (type == itch::kAddOrder || type == itch::kAttributedAddOrder) {
     event.type = MarketEventType::kAdd;
     event.side = message.get_side();
@@ -225,19 +253,19 @@ template <typename History>
       throw_inconsistency(event.key, event.instrument_id, "order reference {} has side byte {:#04x}; expected B or S",
                           message.get_order_reference(), static_cast<std::uint8_t>(message.get_side_code()));
     }
-    add_order(message.get_order_reference(), message.get_price(), message.get_shares(), event, history);
+    add_order<kHasLevels>(message.get_order_reference(), message.get_price(), message.get_shares(), event, history);
   } else if (type == itch::kOrderReplace) {
     event.type = MarketEventType::kReplace;
     const std::uint32_t price = message.get_price();
     const std::uint32_t shares = message.get_shares();
-    remove_shares<true>(message, event, history);
-    add_order(message.get_new_order_reference(), price, shares, event, history);
+    remove_shares<kHasLevels, true>(message, event, history);
+    add_order<kHasLevels>(message.get_new_order_reference(), price, shares, event, history);
   } else if (type == itch::kOrderCancel || type == itch::kOrderExecuted) {
     event.type = type == itch::kOrderCancel ? MarketEventType::kCancel : MarketEventType::kExecution;
-    remove_shares<false>(message, event, history);
+    remove_shares<kHasLevels, false>(message, event, history);
   } else if (type == itch::kOrderExecutedWithPrice) {
     event.type = message.is_printable() ? MarketEventType::kPricedExecution : MarketEventType::kAuctionExecution;
-    remove_shares<false>(message, event, history);
+    remove_shares<kHasLevels, false>(message, event, history);
     event.price = message.get_price();
     if (!message.is_printable()) notes_.add_cross_execution(make_cross_execution(event));
   } else {
@@ -258,6 +286,7 @@ template <typename History>
 
 template <bool kWritesEvents, typename History>
 void OrderBook::apply_batch(MessageBatch messages, MarketEvent* __restrict events, History& history) {
+  kWritesEvents ? restore_levels() : discard_levels();
   preload_arrays(messages.size());
   // A book with fewer orders than messages is soon in the cache anyway.
   const bool is_small = orders_.size() <= messages.size();
@@ -271,11 +300,11 @@ void OrderBook::apply_batch(MessageBatch messages, MarketEvent* __restrict event
       if constexpr (kWritesEvents) {
         __builtin_prefetch(events + kEventPrefetchDistance, 1);
         history.prefetch_output();
-        apply_message(block[index], *events, history);
+        apply_message<true>(block[index], *events, history);
         describe_best_levels(*events++);
       } else {
         MarketEvent unused_event;
-        apply_message(block[index], unused_event, history);
+        apply_message<false>(block[index], unused_event, history);
       }
     }
   }

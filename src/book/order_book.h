@@ -25,13 +25,15 @@ struct MessageBatch {
 };
 
 // Holds the live orders and the sorted price levels. An order's key is its time priority; only a HistoryWriter links
-// the orders into queues.
+// the orders into queues. Only events need the levels, so the book has none while it writes no events.
 class OrderBook {
  public:
   // These throw InconsistentMessageError. `events` receives one event per message.
   void apply_messages(MessageBatch messages);
   void apply_messages(MessageBatch messages, MarketEvent* events);
   void apply_messages(MessageBatch messages, MarketEvent* events, HistoryWriter& history);
+  // Precedes a use of the orders' levels.
+  void restore_levels();
 
   // Indexed by slot; includes sentinels and free slots.
   std::span<const BookOrder> get_orders() const { return orders_; }
@@ -42,7 +44,7 @@ class OrderBook {
  private:
   struct Level {
     std::uint64_t quantity = 0;
-    std::uint64_t side_and_price = 0;  // 0 in a sentinel or a free level.
+    std::uint64_t side_and_price = 0;  // The price is 0 in a sentinel or a free level.
 
     Side get_side() const { return static_cast<Side>(side_and_price >> 32); }
     std::uint32_t get_price() const { return static_cast<std::uint32_t>(side_and_price); }
@@ -50,15 +52,18 @@ class OrderBook {
 
   template <bool kWritesEvents, typename History>
   void apply_batch(MessageBatch messages, MarketEvent* events, History& history);
-  template <typename History>
+  template <bool kHasLevels, typename History>
   void apply_message(itch::MessageView message, MarketEvent& event, History& history);
-  template <typename History>
+  template <bool kHasLevels, typename History>
   void add_order(std::uint64_t reference, std::uint32_t price, std::uint32_t shares, MarketEvent& event,
                  History& history);
-  template <bool kIsDelete, typename History>
+  template <bool kHasLevels, bool kIsDelete, typename History>
   void remove_shares(itch::MessageView message, MarketEvent& event, History& history);
   template <typename History>
+  LevelIndex get_level(Side side, std::uint32_t price, History& history);
+  template <typename History>
   LevelIndex find_or_add_level(Level empty_level, History& history);
+  void discard_levels();
   void preload_arrays(std::size_t message_count) const;
   template <typename History>
   void preload_orders(MessageBatch messages, std::uint64_t max_reference, const History& history) const;
@@ -69,7 +74,8 @@ class OrderBook {
   OrderDirectory references_;
   std::vector<BookOrder> orders_ = std::vector<BookOrder>(kFirstOrderSlot);
   std::vector<OrderSlot> free_slots_;
-  std::vector<Level> levels_ = std::vector<Level>(2);  // The first two are the ladders' sentinels.
+  bool has_levels_ = false;  // Otherwise, an order's level is the sentinel of its side.
+  std::vector<Level> levels_{{}, {.side_and_price = std::uint64_t{1} << 32}};  // Starts with the ladders' sentinels.
   std::vector<LevelIndex> free_levels_;
   std::array<PriceLadder, 2> ladders_{PriceLadder(0), PriceLadder(1)};
   // A direct-mapped cache from side and price to level, which spares most adds the search of a ladder. An entry may be

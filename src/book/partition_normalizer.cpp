@@ -315,8 +315,9 @@ class PartitionNormalizer::Implementation {
 
   void apply_batches_without_image(ByteSpan chunk) {
     apply_batches(chunk, [](Instrument& instrument, MessageBatch messages) {
+      if (messages.size() == 0) return;
       instrument.book.apply_messages(messages);
-      if (messages.size() != 0) instrument.history.discard_queues();
+      instrument.history.discard_queues();
     });
   }
 

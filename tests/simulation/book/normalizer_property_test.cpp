@@ -250,7 +250,7 @@ std::vector<std::pair<TapeKey, std::uint32_t>> list_queued_orders(ByteSpan image
   return orders;
 }
 
-TEST(NormalizerPropertyTest, KeepsQueueOrderAcrossChunksWithoutImages) {
+TEST(NormalizerPropertyTest, KeepsLevelsAndQueueOrderAcrossChunksWithoutImages) {
   run_for_each_seed(50, [](Random& random) {
     MemorySliceSource slices(DenseTapeWriter(random, 1).write_tape(500), 30);
     PartitionNormalizer normalizer(kAllSymbols, true);
@@ -261,7 +261,10 @@ TEST(NormalizerPropertyTest, KeepsQueueOrderAcrossChunksWithoutImages) {
       }
       ImageBuffer image;
       normalizer.normalize_chunk(slices.get_chunk(index, 1), image);
-      ASSERT_EQ(list_queued_orders(image.get_bytes()), list_queued_orders(slices.get_slice(index).partitions[1]))
+      const ByteSpan expected = slices.get_slice(index).partitions[1];
+      ASSERT_EQ(list_queued_orders(image.get_bytes()), list_queued_orders(expected)) << "slice " << index;
+      ASSERT_TRUE(std::ranges::equal(std::as_bytes(get_instrument_events(image.get_bytes(), 1)),
+                                     std::as_bytes(get_instrument_events(expected, 1))))
           << "slice " << index;
     }
   });
