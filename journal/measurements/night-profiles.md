@@ -170,3 +170,61 @@ quorum drifts: its correlation after 60 s is 0.47. Only fewer commits, which pre
 A [secondary instance](../decisions/secondary-instance.md#again-with-quiet-peers) gained 2.5%.
 
 The estimate of the remaining time was within 35 s of the truth from 160 s on.
+
+## The full night on 499 small machines again
+
+**The questions:** is the night no slower on 499 machines than on 249, now that the controller is not saturated and busy sessions get fast groups? Do machines still fall silent together?
+What does a typical machine's core spend its time on?
+
+One run of c61c2e72 on 499 workers, with seed 8302, a compressed tape, the three kills and no role but the sequencer's, had correct verdicts and **the export hashes of one machine**. The probe ran a minute before it, and took 1.43 ms for the median writer,
+and 1.20 and 2.03 ms for the best and worst tenth. `perf` sampled 25 of the machines twice, for 10 s.
+
+| | |
+|---|---|
+| Command to last verdict; limit | **680 s**, against 719 s for this seed on 249 other machines; 701 s for 491,868 commits at the probe's median, and 590 s at the best tenth's |
+| Start-up: half, 90%, last; tape | 2.6, 2.9 and 5.3 s; 65 s |
+| Half, 90% and the last machine | `sim` 298, 547 and 649 s. `live` 235, 537 and 675 s. Verdicts 312, 557 and 679 s |
+| Cores until 90% | Computing 29%, sending 1.1%, disk 2.7%, waiting 64%, stolen 3.4% |
+| The last session's hops, p50 and p99 in us | Round 43 and 444. Quorum 1,229 and 2,915. Wake-up 14 and 271 |
+| Its compute, commit, gateway, feed and fault, s | 99, 568, 4.1, 0.6, 0.7 |
+| Why the last were last | They had the most commits: 456,000 to 492,000 |
+| Machines excluded; sessions restarted; handed over | 8; 18; 577 |
+| CPU seconds | 40,900: replicas 14,900, hosts 12,500, workers 6,700, gateways and engines 4,200, publishers 2,500. Tunnels and the rest took 48,800 |
+| Rounds; log writes | 59.8 M for 68.5 M commits; 123 M |
+| Network | 312 GB in 187 M packets, of which publishers forwarded 219 GB |
+| The launcher | 1.3 GiB at its peak, and 1,014 connections at the end |
+
+No machine fell silent, and the controller never changed. Six exclusions were for broken links, four of them in the first 10 s, and the virtual network's own monitor listed links of most of those machines as silent.
+So the earlier silence of 69 machines did not recur once the controller was not saturated, but its cause is not proven.
+
+### What the cores do
+
+Percent of all samples of those 25 machines.
+
+| Threads | After 45 s | After 180 s |
+|---|---|---|
+| Idle | 41.6 | 62.5 |
+| The tunnel, and the kernel's threads for it and for the disk | 16.0 | 13.1 |
+| Replicas | 8.5 | 7.8 |
+| Relays | 2.8 | 2.8 |
+| Hosts' books; their main loops | 9.0; 1.1 | 3.0; 0.5 |
+| Gateways, with their books | 5.5 | 2.8 |
+| `live` and `sim` workers; replays and audits | 4.8; 1.4 | 3.1; 0.9 |
+| Publishers | 4.3 | 1.2 |
+| Agents | 3.8 | 0.9 |
+
+Rounds are thus two thirds of the steady work: the tunnel, the replicas and the relays. No function of theirs is large. A log write costs its replica 120 us, of which 26 are the notification of the virtual device,
+and a round costs its relay 100 us in three or four wake-ups. The agents' early peak is the configuration's versions for the first handovers.
+
+### The waits for gateways
+
+`live` sessions waited 3,180 s for gateways, against 820 s at 80adf3f1. The wait has only moved. A session with few steps no longer makes its host build the index, so the host is now faster than the gateway's copy, which does build it.
+
+| Seconds of waiting for the gateway; for the feed | 80adf3f1, seed 8103 | c61c2e72, seed 8302 |
+|---|---|---|
+| The 14 baskets and indices | 64; 2,220 | 2,070; 300 |
+| Momentum, pairs and TWAP | 229; 7,503 | 700; 2,870 |
+| Quoters and cancellers | 365; 547 | 258; 326 |
+| Both waits of all of those | 10,930 | 6,520 |
+
+The sessions that the night waits for lose about 1 s for each handover, and nothing else. So nothing was changed. A request whose slice the copy has not built yet first goes to its engine, which does not hold it. Those were 860,000 requests, or 1% of the packets.
