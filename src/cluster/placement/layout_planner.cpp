@@ -25,6 +25,8 @@ constexpr std::size_t kNodesPerHostMachine = 10;
 constexpr std::size_t kMinCoresForSequencerCore = 8;
 constexpr std::size_t kCoresPerEngine = 4;
 constexpr double kMinBusyStepFactor = 1.5;
+// A run with at most this many `live` and `sim` sessions can afford a machine for each.
+constexpr std::size_t kMaxSeparateSessionCount = 64;
 // Of the tape. On one core, the books and events of such a strategy take as long as the whole tape takes the sequencer.
 constexpr double kMinWideMessageShare = 0.4;
 
@@ -107,7 +109,8 @@ class LayoutPlanner {
     std::vector<NodeIndex> engines(shape_.engines);
     std::iota(engines.begin(), engines.end(), get_node_index(shape_, Role::kEngine, 0));
     place_selected_nodes(engines);
-    if (requested_shape_.hosts == 0 && requested_shape_.gateways == 0 && !shape_.has_predictors)
+    if (requested_shape_.hosts == 0 && requested_shape_.gateways == 0 && !shape_.has_predictors &&
+        !has_colocated_paths_)
       spread_wide_strategies();
     plan_publishers();
     plan_journal_groups();
@@ -141,10 +144,23 @@ class LayoutPlanner {
       packer.require_bin({SessionPath::kLive, strategy.strategy_index}, find_bin(strategy.live_machine));
       packer.require_bin({SessionPath::kSim, strategy.strategy_index}, find_bin(strategy.sim_machine));
     }
+    colocate_paths(machines.size(), packer);
     const SessionPacker::Result bins = packer.pack_sessions();
     for (const SessionPath path : {SessionPath::kLive, SessionPath::kSim}) {
       for (const std::uint32_t bin : set_host_indices(path, bins[static_cast<std::size_t>(path)]))
         host_machines_.push_back(machines[bin]);
+    }
+  }
+
+  // The paths of a strategy have the same instruments and about as many steps. On one machine they share the feed and
+  // each round, which saves more than any other pair. The controller separates those that the run waits for.
+  // See journal/decisions/colocated-paths.md.
+  void colocate_paths(std::size_t machine_count, SessionPacker& packer) {
+    has_colocated_paths_ = spec_.clock == ClockMode::kVirtual && !shape_.has_predictors &&
+                           stored_replica_machines_.empty() &&
+                           2 * spec_.strategies.size() > std::min(machine_count, kMaxSeparateSessionCount);
+    for (std::uint32_t index = 0; has_colocated_paths_ && index < spec_.strategies.size(); ++index) {
+      if (model_.get_step_factor(index) < kMinBusyStepFactor) packer.colocate_paths(index);
     }
   }
 
@@ -434,6 +450,7 @@ class LayoutPlanner {
   const std::vector<MachineIndex>& stored_replica_machines_;
   std::vector<MachineIndex> host_machines_;  // Of the `live` and `sim` hosts, unless the spec gives their count.
   std::vector<WideStrategy> wide_strategies_;
+  bool has_colocated_paths_ = false;
   // By role and role index, which a change of the shape does not alter.
   std::map<std::pair<Role, std::uint32_t>, MachineIndex> planned_machines_;
   NodePlan layout_;

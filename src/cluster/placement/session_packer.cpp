@@ -31,8 +31,15 @@ void SessionPacker::add_session(SessionAssignment session, std::uint32_t bin_ind
 
 SessionPacker::Result SessionPacker::pack_sessions() {
   for (const SessionPath path : {SessionPath::kLive, SessionPath::kSim}) add_to_mean_load(path);
-  for (const SessionAssignment session : sort_sessions({SessionPath::kLive, SessionPath::kSim}))
-    add_session(session, choose_bin(session, false));
+  for (const SessionAssignment session : sort_sessions({SessionPath::kLive, SessionPath::kSim})) {
+    if (!colocated_strategies_.contains(session.strategy_index)) {
+      add_session(session, choose_bin(session, false));
+    } else if (session.path == SessionPath::kLive) {
+      const std::uint32_t bin_index = choose_bin(session, false);
+      add_session(session, bin_index);
+      add_session({SessionPath::kSim, session.strategy_index}, bin_index);
+    }
+  }
   return result_;
 }
 

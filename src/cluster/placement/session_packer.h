@@ -23,6 +23,8 @@ class SessionPacker {
   // After such calls, the session takes one of their bins.
   void allow_bin(SessionAssignment session, std::uint32_t bin_index) { allowed_bins_[session].insert(bin_index); }
   void require_bin(SessionAssignment session, std::uint32_t bin_index) { allowed_bins_[session] = {bin_index}; }
+  // Both paths of the strategy then take one bin.
+  void colocate_paths(std::uint32_t strategy_index) { colocated_strategies_.insert(strategy_index); }
   // A bin can remain empty.
   Result pack_sessions();
   // Returns one bin for both paths of each strategy. Requires at least as many strategies as bins, and fills each.
@@ -45,6 +47,7 @@ class SessionPacker {
   const LoadModel& model_;
   std::vector<Bin> bins_;
   std::map<SessionAssignment, std::set<std::uint32_t>> allowed_bins_;
+  std::set<std::uint32_t> colocated_strategies_;
   double mean_core_load_ = 0;  // Of all sessions, without books and headroom.
   Result result_;
 };

@@ -167,6 +167,7 @@ TEST_F(LayoutPlannerTest, GivesEachPathOfThePreviousNightsBusiestStrategyAMachin
 TEST_F(LayoutPlannerTest, GivesEachSessionALocalReplicaAndTheSequencerAMachineIfNoRolesAreGiven) {
   use_machines_without_roles(36);
   add_instrument(0.01, 260);
+  spec.clock = ClockMode::kWall;
   plan_nodes();
   check_local_gateways();
   check_local_replicas();
@@ -175,6 +176,36 @@ TEST_F(LayoutPlannerTest, GivesEachSessionALocalReplicaAndTheSequencerAMachineIf
   EXPECT_EQ(std::ranges::count(machines, layout.placement[get_node_index(spec.cluster, Role::kSequencer, 0)]), 0);
   for (std::size_t index = 0; index < machines.size(); index += 2) EXPECT_NE(machines[index], machines[index + 1]);
   EXPECT_LE(spec.cluster.home_groups, 36U / 3 + 2);
+}
+
+TEST_F(LayoutPlannerTest, ColocatesThePathsOfEachStrategyInVirtualTime) {
+  use_machines_without_roles(36);
+  add_instrument(0.01, 260);
+  plan_nodes();
+  check_local_gateways();
+  check_local_replicas();
+  EXPECT_EQ(spec.cluster.hosts, 35U);
+  for (std::uint32_t index = 0; index < spec.strategies.size(); ++index) {
+    for (const SessionPath path : kHostPaths)
+      EXPECT_EQ(find_machine({path, index}), find_machine({SessionPath::kLive, index})) << index;
+  }
+}
+
+TEST_F(LayoutPlannerTest, SeparatesThePathsOfASmallRunOfTheWallClockAndWithPredictors) {
+  use_machines_without_roles(120);
+  const auto count_machines = [this](std::size_t strategy_count, ClockMode clock, bool has_predictors) {
+    spec = {};
+    spec.clock = clock;
+    spec.cluster.has_predictors = has_predictors;
+    add_instrument(0.01, strategy_count);
+    plan_nodes();
+    const std::vector<MachineIndex> machines = list_session_machines();
+    return std::set(machines.begin(), machines.end()).size();
+  };
+  EXPECT_EQ(count_machines(32, ClockMode::kVirtual, false), 64U);
+  EXPECT_EQ(count_machines(33, ClockMode::kVirtual, false), 33U);
+  EXPECT_EQ(count_machines(33, ClockMode::kWall, false), 66U);
+  EXPECT_EQ(count_machines(33, ClockMode::kVirtual, true), 66U);
 }
 
 TEST_F(LayoutPlannerTest, GivesEachSessionALocalReplicaOfARequestedGroup) {
@@ -266,7 +297,7 @@ TEST_F(WideStrategyTest, HasItsGatewayAndReplaysOnIdleMachines) {
 }
 
 TEST_F(WideStrategyTest, SharesMachinesWithOtherSessionsOnlyWithPredictors) {
-  EXPECT_EQ(plan_strategy(0.6, 6).size(), 2U);
+  EXPECT_EQ(plan_strategy(0.6, 6).size(), 1U);
   spec.cluster.has_predictors = true;
   EXPECT_EQ(plan_strategy(0.6, 6).size(), 4U);
 }
@@ -315,14 +346,14 @@ TEST_F(LayoutPlannerTest, KeepsExplicitCounts) {
   check_local_gateways();
 }
 
-TEST_F(LayoutPlannerTest, GivesEachSessionItsOwnMachineAndTheServicesOthersAmongAThousand) {
+TEST_F(LayoutPlannerTest, GivesEachStrategyItsOwnMachineAndTheServicesOthersAmongAThousand) {
   use_machines_without_roles(1'000);
   add_instrument(0.01, 300);
   spec.cluster.engines = 40;
   plan_nodes();
   const std::vector<MachineIndex> machines = list_session_machines();
-  EXPECT_EQ(std::set(machines.begin(), machines.end()).size(), 600U);
-  EXPECT_EQ(spec.cluster.publishers, 640U);
+  EXPECT_EQ(std::set(machines.begin(), machines.end()).size(), 300U);
+  EXPECT_EQ(spec.cluster.publishers, 340U);
   EXPECT_EQ(spec.cluster.idle_publishers, 40U);
   check_local_replicas();
 }
