@@ -35,8 +35,10 @@ PlacementModel BalancePolicy::model_placement(const ConfigurationDraft& draft,
   std::map<SessionAssignment, MachineIndex> targets;
   for (const SessionMove& move : draft.moves) {
     const MachineIndex target = draft.nodes[move.successor].machine;
-    machines[target].accepts_session = false;
-    for (const SessionAssignment session : draft.get_spec(move.successor).sessions) targets[session] = target;
+    for (const SessionAssignment session : draft.get_spec(move.successor).sessions) {
+      targets[session] = target;
+      machines[target].follower_strategy_index = session.strategy_index;
+    }
   }
   std::vector<std::pair<ModeledSession, MachineIndex>> sessions;
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {

@@ -22,7 +22,7 @@ struct Plan {
     moves.push_back({session.host, session.get_load().session, target});
     session.is_movable = false;
     model.add_session(session, target);
-    model.reserve_machine(target);
+    model.reserve_machine(target, session.get_strategy_index());
   }
 };
 
@@ -81,7 +81,7 @@ class MovePlanner {
   void visit_targets(const PlacementModel& model, const ModeledSession& session, double source_step_time,
                      const Visitor& visit) const {
     for (const MachineIndex machine : list_targets_(session.host)) {
-      if (!model.get_machine(machine).accepts_session) continue;
+      if (!model.get_machine(machine).accepts_strategy(session.get_strategy_index())) continue;
       if (const auto prediction = model.predict_move(session, source_step_time, machine))
         visit(Target{machine, *prediction});
     }
@@ -126,15 +126,24 @@ class MovePlanner {
     return neighbors;
   }
 
+  // Of the targets that then need at most safe_time, it takes the one where the session adds the least work: beside
+  // its strategy's other path, or else with the fewest further rounds. Without any, it takes the fastest.
   std::optional<Target> find_target(const PlacementModel& model, const Neighbor& neighbor, double source_step_time,
-                                    MachineIndex home) const {
+                                    MachineIndex home, double safe_time) const {
+    const ModeledSession& session = neighbor.session;
+    const auto get_added_work = [&](const ModeledMachine& machine) {
+      return std::pair(
+          std::ranges::count(machine.sessions, session.get_strategy_index(), &ModeledSession::get_strategy_index) == 0,
+          std::max(0.0, session.get_load().step_count - machine.round_count));
+    };
     const auto get_rank = [&](const Target& target) {
       const ModeledMachine& machine = model.get_machine(target.machine);
-      return std::tuple(target.prediction.time, target.prediction.target_time,
-                        machine.unmeasured_load / machine.core_count);
+      const bool is_safe = target.prediction.time <= safe_time;
+      return std::tuple(!is_safe, is_safe ? get_added_work(machine) : std::pair(false, 0.0), target.prediction.time,
+                        target.prediction.target_time, machine.unmeasured_load / machine.core_count);
     };
     std::optional<Target> best;
-    visit_targets(model, neighbor.session, source_step_time, [&](const Target& target) {
+    visit_targets(model, session, source_step_time, [&](const Target& target) {
       if (target.machine != home && (!best || get_rank(target) < get_rank(*best))) best = target;
     });
     return best;
@@ -146,12 +155,14 @@ class MovePlanner {
       const double home_time = plan.model.get_machine(home).time;
       const double neighbor_time = plan.model.get_machine(neighbor.machine).step_time;
       // Further moves would only shift the CPU work to a machine that then ends later.
-      if (plan.model.get_machine(home).is_cpu_bound()) max_time = std::min(max_time, home_time);
+      const bool is_cpu_bound = plan.model.get_machine(home).is_cpu_bound();
+      if (is_cpu_bound) max_time = std::min(max_time, home_time);
+      const double safe_time = is_cpu_bound ? 0 : max_time - settings_.eviction_margin * run_time_;
       plan.model.remove_session(neighbor.session.get_load().session, neighbor.machine);
       const double gain = home_time - plan.model.get_machine(home).time;
       const double min_gain = settings_.min_eviction_gain * run_time_;
       const std::optional<Target> target =
-          gain > min_gain ? find_target(plan.model, neighbor, neighbor_time, home) : std::nullopt;
+          gain > min_gain ? find_target(plan.model, neighbor, neighbor_time, home, safe_time) : std::nullopt;
       if (target) {
         const double net_gain = gain * (1 - target->prediction.delay_share);
         // A small gain is not worth a target that an error of the prediction would make the slowest machine.

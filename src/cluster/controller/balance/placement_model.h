@@ -12,6 +12,7 @@ struct ModeledSession {
   bool is_movable = false;
 
   const SessionLoad& get_load() const { return measurement.load; }
+  std::uint32_t get_strategy_index() const { return get_load().session.strategy_index; }
 };
 
 struct ModeledMachine {
@@ -23,6 +24,7 @@ struct ModeledMachine {
   double busy_share = 0;
   bool accepts_session = true;
   std::vector<MachineIndex> peers;
+  std::optional<std::uint32_t> follower_strategy_index;
 
   // PlacementModel maintains the rest.
   std::vector<ModeledSession> sessions;  // The slowest is first.
@@ -33,6 +35,10 @@ struct ModeledMachine {
   double round_count = 0;  // Its sessions share the rounds of the one with the most steps.
 
   bool is_cpu_bound() const { return core_time > step_time; }
+  // It runs the followers of one strategy at a time, which share their feed.
+  bool accepts_strategy(std::uint32_t index) const {
+    return accepts_session && follower_strategy_index.value_or(index) == index;
+  }
 };
 
 struct MovePrediction {
@@ -52,8 +58,9 @@ class PlacementModel {
 
   void add_session(const ModeledSession& session, MachineIndex machine);
   void remove_session(SessionAssignment session, MachineIndex machine);
-  // A machine runs one follower at a time.
-  void reserve_machine(MachineIndex machine) { machines_[machine].accepts_session = false; }
+  void reserve_machine(MachineIndex machine, std::uint32_t strategy_index) {
+    machines_[machine].follower_strategy_index = strategy_index;
+  }
 
   // Returns its time on the machine if that and its peers had no other session.
   double predict_own_time(const ModeledSession& session, MachineIndex machine) const;

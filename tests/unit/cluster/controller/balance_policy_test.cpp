@@ -37,9 +37,14 @@ class BalancePolicyTest : public testing::Test {
     view.machines[machine].health.quorum_latency = latency;
   }
 
-  MachineIndex find_target(std::uint32_t strategy_index = 0) const {
+  ConfigurationDraft balance_sessions() const {
     ConfigurationDraft draft(setup, view, configuration);
     BalancePolicy().balance_sessions(draft);
+    return draft;
+  }
+
+  MachineIndex find_target(std::uint32_t strategy_index = 0) const {
+    const ConfigurationDraft draft = balance_sessions();
     for (const SessionMove& move : draft.moves) {
       if (draft.get_spec(move.successor).sessions.front().strategy_index == strategy_index)
         return draft.nodes[move.successor].machine;
@@ -66,6 +71,29 @@ TEST_F(BalancePolicyTest, MovesALighterSessionOffAPeerOfTheSlowest) {
   EXPECT_EQ(find_target(0), kNoMachine);
   EXPECT_GE(find_target(1), kGroupSize);
   EXPECT_LT(find_target(1), kMachineWithoutReplica);
+}
+
+TEST_F(BalancePolicyTest, EvictsToTheMachineWhereTheSessionAddsTheFewestRounds) {
+  set_load(0, 1000, 2e-3);
+  set_load(1, 500, 2e-3);
+  set_load(7, 400, 2e-3);
+  EXPECT_EQ(find_target(1), 7);
+  // That machine would now end too near to the slowest.
+  set_load(7, 880, 2e-3);
+  EXPECT_NE(find_target(1), 7);
+  EXPECT_NE(find_target(1), kNoMachine);
+}
+
+TEST_F(BalancePolicyTest, EvictsBothPathsOfAStrategyToOneMachine) {
+  set_load(0, 1000, 2e-3);
+  view.machines[1].health.session_loads.clear();
+  setup.topology[kMachineWithoutReplica + 1].sessions.push_back({SessionPath::kSim, 20});
+  add_node({.role = Role::kHost, .path = SessionPath::kLive, .sessions = {{SessionPath::kLive, 20}}}, 0);
+  for (const SessionPath path : {SessionPath::kLive, SessionPath::kSim})
+    view.machines[0].health.session_loads.push_back({{path, 20}, 300, 0, 0.6, 0.6, 0, 0.6});
+  const ConfigurationDraft draft = balance_sessions();
+  ASSERT_EQ(draft.moves.size(), 2U);
+  EXPECT_EQ(draft.nodes[draft.moves[0].successor].machine, draft.nodes[draft.moves[1].successor].machine);
 }
 
 TEST_F(BalancePolicyTest, VacatesTheFastestMachineForTheSlowestSession) {
