@@ -80,7 +80,8 @@ void apply_default_shape(RunSpec& spec) {
   set_default(shape.hosts, count_default_hosts(spec.strategies.size()));
   set_default(shape.journal_groups, 1);
   set_default(shape.slice_messages, std::bit_floor(tape_size / kBytesPerMessage / kTargetSliceCount), 1 << 14, 1 << 19);
-  set_default(shape.window_slices, 6);
+  // Predicted sessions take a slice in one turn, so many cores stay busy only if those can drift apart.
+  set_default(shape.window_slices, shape.has_predictors ? get_core_count() / 2 : 0, 6, 16);
   set_default(shape.checkpoint_slices, 32);
 }
 

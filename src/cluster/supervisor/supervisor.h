@@ -43,7 +43,8 @@ class Supervisor final : public Machine, public NodeRunner {
   std::uint32_t stopped_count_ = 0;
   Timer silence_check_;
   std::jthread scheduler_ =
-      start_scheduler(context_.node_table.tasks, get_reservable_cores(context_.launch.plan.record.run_id));
+      start_scheduler(context_.node_table.tasks, get_reservable_cores(context_.launch.plan.record.run_id),
+                      context_.launch.plan.record.spec.cluster.has_predictors);
 };
 
 }  // namespace lomond
