@@ -56,7 +56,16 @@ The third row is inferred for the full night, not measured there. Commit 7579f9f
 
 A full night on 250 workers then peaked at 1,551 MiB. Two with predictors on 178 machines peaked at **2,917 and 5,206 MiB**, so the follower was not the only cause. There about 250 verdict tasks run at once,
 and each holds several copies of its request, which had all annotations: one line for each host and slice with a gap. Commit fdbe89d1 sends only the 8 of each time that a report can show, which is at most 616 of 1,861 lines
-in a run on 7 machines. **This cause is inferred from the code, and the effect on a full night is not measured.** The annotations still grow with the number of slices; a task could fetch only those near its divergence.
+in a run on 7 machines.
+
+That was not enough. 300 strategies ran on 8 namespace machines at scale 0.003, with the 135,000 annotations of a full night appended to the run and the 64 allocator arenas of an 8-core launcher.
+A heap profile peaked at 1.0 GB, with 2.0 GB resident. Its two largest sites, with 416 MB, were each task's copy of all annotations, made before the filter. The portfolio's images had 12 MB.
+
+The launcher now filters and compresses them once, and starts only as many tasks as hold 32 MiB of that. Its peak fell **from 1,743 to 233 MiB** in that run, and the last verdict came after 19.1 s instead of 21.6; one run each on a loaded machine.
+
+**Wrong guess:** that the portfolio falls behind a faster night and buffers it. Its reads are bounded, and one such night had 274 MB while it ran, and 1.4 GB once its verdicts had begun.
+
+The launcher still reads the whole file, at about 140 bytes for each host and slice with a gap, and an arena keeps the last request of its threads. With 8 MB of incompressible annotations and 60 tasks, that gave 820 MB, against 4.5 GB before.
 
 ## Not built
 

@@ -2,8 +2,10 @@
 
 #include <future>
 
+#include "base/compression.h"
 #include "base/log.h"
 #include "cluster/agent/remote_task.h"
+#include "io/network/channel.h"
 #include "io/scheduling.h"
 #include "parity/compare/divergence_context.h"
 
@@ -13,9 +15,11 @@ namespace {
 // The streams of a verdict are sealed, so the third replica adds nothing unless another has lost its disk. The verdict
 // is then postponed.
 constexpr Duration kThirdReplicaTimeout = 500 * kMillisecond;
+// Of the tasks that run at once. The annotations grow with the tape, and each task holds four copies of its request.
+constexpr std::size_t kMaxTotalContentsSize = 32 << 20;
 
 struct VerdictRequest {
-  RunContents contents;
+  Bytes contents;  // A compressed RunContents.
   bool is_feed_checked = false;
   std::uint64_t program_hash = 0;  // A machine accepts only a launcher of its own build.
   StrategySpec strategy;
@@ -50,13 +54,27 @@ void RemoteEvaluator::follow_configuration(const LaunchSetup& setup, const Confi
 StrategyResult RemoteEvaluator::evaluate_on_machine(const std::string& machine_name, std::size_t strategy_index,
                                                     const RunReader& run) {
   std::future<bool> is_intact = std::async(std::launch::async, [&] { return is_feed_intact(run); });
-  // Up to hundreds of tasks run at once, and each holds several copies of its request.
-  RunContents contents = run.get_contents();
-  contents.annotations = filter_selectable_annotations(contents.annotations);
-  StrategyResult result = run_task(machine_name, strategy_index, contents, true);
+  const std::shared_ptr<void> reservation = reserve_task_memory(run);
+  StrategyResult result = run_task(machine_name, strategy_index, true);
   // Damage affects only the strategies that read it.
-  if (!is_intact.get()) result = run_task(machine_name, strategy_index, contents, false);
+  if (!is_intact.get()) result = run_task(machine_name, strategy_index, false);
   return result;
+}
+
+std::shared_ptr<void> RemoteEvaluator::reserve_task_memory(const RunReader& run) {
+  std::unique_lock lock(task_mutex_);
+  if (contents_.empty()) {
+    RunContents contents = run.get_contents();
+    contents.annotations = filter_selectable_annotations(contents.annotations);
+    compress_bytes(encode_value(contents), 1, contents_);
+  }
+  task_ended_.wait(lock, [this] { return task_count_ * contents_.size() < kMaxTotalContentsSize; });
+  ++task_count_;
+  return {nullptr, [this](void*) {
+            const std::scoped_lock release_lock(task_mutex_);
+            --task_count_;
+            task_ended_.notify_one();
+          }};
 }
 
 RunArchive RemoteEvaluator::open_archive() {
@@ -101,10 +119,9 @@ std::shared_ptr<const RemoteJournal> RemoteEvaluator::open_journal() {
   return journal_;
 }
 
-StrategyResult RemoteEvaluator::run_task(std::string machine_name, std::size_t strategy_index,
-                                         const RunContents& contents, bool is_feed_checked) {
+StrategyResult RemoteEvaluator::run_task(std::string machine_name, std::size_t strategy_index, bool is_feed_checked) {
   const RunRecord& record = archive_.get_record();
-  VerdictRequest request{.contents = contents,
+  VerdictRequest request{.contents = contents_,
                          .is_feed_checked = is_feed_checked,
                          .program_hash = get_program_hash(),
                          .strategy = record.spec.strategies[strategy_index],
@@ -138,10 +155,13 @@ void run_verdict_task() {
     inherit_program_hash(request.program_hash);
     add_shared_inputs_of_run(run_directory);
     const auto get_status = [&](std::size_t replica_number) { return request.servers[replica_number]; };
-    const RunReader run(
-        request.contents, {run_directory, run_directory / "builds", true, request.is_feed_checked}, [&] {
-          return std::make_unique<RemoteDirectoryStore>(request.groups, request.key, get_status, request.timeouts);
-        });
+    Bytes contents;
+    decompress_bytes(request.contents, kMaxFrameSize, contents);
+    const RunReader run(decode_value<RunContents>(contents),
+                        {run_directory, run_directory / "builds", true, request.is_feed_checked}, [&] {
+                          return std::make_unique<RemoteDirectoryStore>(request.groups, request.key, get_status,
+                                                                        request.timeouts);
+                        });
     return encode_value(evaluate_strategy(run, request.strategy, request.previous ? &*request.previous : nullptr));
   });
 }

@@ -1,6 +1,7 @@
 // Computes each strategy's verdicts on a machine of the cluster, so that the launcher need not read the journal.
 #pragma once
 
+#include <condition_variable>
 #include <set>
 
 #include "cluster/controller/state/configuration.h"
@@ -27,13 +28,14 @@ class RemoteEvaluator {
   RunArchive open_archive();
 
  private:
+  // Waits until another request fits. Destroying the result releases its memory.
+  std::shared_ptr<void> reserve_task_memory(const RunReader& run);
   std::string choose_machine(const std::string& preferred_name, std::size_t strategy_index) const;
   MachineSpec find_machine(const std::string& name) const;
   // The servers of the replicas, which start again when the launcher has stored another placement.
   std::shared_ptr<const RemoteJournal> open_journal();
   bool is_feed_intact(const RunReader& run);
-  StrategyResult run_task(std::string machine_name, std::size_t strategy_index, const RunContents& contents,
-                          bool is_feed_checked);
+  StrategyResult run_task(std::string machine_name, std::size_t strategy_index, bool is_feed_checked);
 
   const RunArchive& archive_;
   const ClusterFile& cluster_;
@@ -44,6 +46,10 @@ class RemoteEvaluator {
   std::mutex journal_mutex_;
   std::shared_ptr<const RemoteJournal> journal_;
   std::vector<std::string> replica_machines_;  // When journal_ was opened.
+  std::mutex task_mutex_;                      // Guards the next three.
+  std::condition_variable task_ended_;
+  std::size_t task_count_ = 0;
+  Bytes contents_;  // Of every request. It is constant from the first task on.
   std::once_flag feed_flag_;
   bool is_feed_intact_ = false;
 };

@@ -1,7 +1,11 @@
 """The verdicts that a cluster's machines compute."""
 
-from harness import finish_program, generate_tape, read_verdicts, wait_until
-from machine_network import start_on_machines
+import os
+import random
+import subprocess
+
+from harness import finish_program, generate_tape, get_plugin_path, read_verdicts, wait_until
+from machine_network import start_held_run, start_on_machines
 from promises.cluster import list_process_tree, read_process_file
 from python_strategies import write_strategies
 
@@ -55,3 +59,19 @@ def test_verdict_moves_to_another_machine_during_the_run_if_its_own_is_lost(netw
     wait_until(lambda: (run / "verdicts.jsonl").read_text().endswith("}\n"))
     (directories["second"] / "released").touch()
     assert "postponed" not in finish_program(launcher).stderr
+
+
+def test_launcher_holds_the_annotations_for_only_a_few_verdict_tasks_at_once(network, tmp_path):
+    """They have 16 MB, and compress to half of that. A copy for each of the 60 tasks would exceed the limit."""
+    network.start_machines(4, MACHINES)
+    text = "".join(f'[[strategy]]\nname = "twap{index}"\ntype = "twap"\n' for index in range(60))
+    text += f'[[strategy]]\nlibrary = "{get_plugin_path("failing_strategy")}"\n'
+    tape = generate_tape(tmp_path / "day.itch", 60_000, 2)
+    prefix = ["env", "MALLOC_MMAP_THRESHOLD_=1000000"]  # Otherwise each thread's arena keeps what it has freed.
+    with start_held_run(network, tape, text, prefix=prefix, stdout=subprocess.DEVNULL, stderr=None) as (launcher, run):
+        generator = random.Random(1)
+        with open(run / "annotations.txt", "a") as file:
+            file.writelines(f"{time} {generator.randbytes(500).hex()}\n" for time in range(16_000))
+    status, usage = wait_until(lambda: (result := os.wait4(launcher.pid, os.WNOHANG))[0] and result[1:])
+    assert status == 0 and set(read_verdicts(run).values()) == {("identical", "identical")}
+    assert usage.ru_maxrss << 10 < 60 * 8_000_000
