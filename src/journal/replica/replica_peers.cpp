@@ -8,10 +8,17 @@
 
 namespace lomond::journal {
 namespace {
-constexpr std::size_t kMaxTransfersPerPeer = 32;
 constexpr std::size_t kTransferSizeInBlocks = 8;
-// After this long without an answer, the other peer is asked too.
-constexpr std::uint64_t kTransferTimeoutTicks = 2;
+
+struct TransferLimits {
+  std::size_t max_count;        // Of unanswered requests to one peer.
+  std::uint64_t timeout_ticks;  // After this long without an answer, the other peer is asked too.
+};
+// A commit may be waiting for the few records that each stream lacks.
+constexpr TransferLimits kServingLimits{32, 2};
+// Each transfer has the full size, and the peer's readers queue behind them. A repeated one wastes the time of both.
+constexpr TransferLimits kRecoveryLimits{8, 40};
+
 constexpr std::size_t kMaxRestoredSize = 8 << 20;  // Of salvaged records, per batch.
 
 // Returns the range of the salvaged updates whose positions exceed that of `log`.
@@ -264,15 +271,17 @@ void Replica::request_transfers() {
 }
 
 void Replica::request_transfer(Stream& stream) {
+  const auto [max_count, timeout_ticks] = is_serving_ ? kServingLimits : kRecoveryLimits;
+  const auto get_rank = [&](int index) {
+    return std::pair(stream.peers[index].state.get_position(), max_count - peers_[index].transfer_count);
+  };
   std::optional<int> source_index;
   for (const int peer_index : peer_indices_) {
     const PeerStream& peer = stream.peers[peer_index];
-    if (peer.transfer_tick && tick_ < *peer.transfer_tick + kTransferTimeoutTicks) return;
-    if (peer.transfer_tick || peers_[peer_index].transfer_count == kMaxTransfersPerPeer) continue;
-    if (can_copy_log(stream, peer.state) &&
-        (!source_index || peer.state.get_position() > stream.peers[*source_index].state.get_position())) {
+    if (peer.transfer_tick && tick_ < *peer.transfer_tick + timeout_ticks) return;
+    if (peer.transfer_tick || peers_[peer_index].transfer_count >= max_count) continue;
+    if (can_copy_log(stream, peer.state) && (!source_index || get_rank(peer_index) > get_rank(*source_index)))
       source_index = peer_index;
-    }
   }
   if (!source_index) return;
   stream.peers[*source_index].transfer_tick = tick_;

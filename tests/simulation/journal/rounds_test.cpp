@@ -246,6 +246,36 @@ TEST(RoundsTest, BulkRecordsWaitOnceForReplicasThatCannotForwardThem) {
   }
 }
 
+// Each peer's disk needs far longer for its queue of transfers than a serving replica would wait.
+void start_copy_from_slow_peers(BulkScenario& scenario) {
+  for (int count = 0; count < 10; ++count) scenario.commit_slices();
+  scenario.simulator.run_for(kSecond);
+  for (ReplicaNode& replica : scenario.replicas) replica.transferred_record_count = 0;
+  for (const int index : {1, 2}) scenario.replicas[index].max_disk_delay = 100 * kMillisecond;
+  scenario.replicas[0].crash();
+  scenario.replicas[0].disk->files = {};
+  scenario.replicas[0].start();
+}
+
+TEST(RoundsTest, RecoveryCopiesEachRecordOnceAndUsesBothPeers) {
+  BulkScenario scenario;
+  start_copy_from_slow_peers(scenario);
+  scenario.measure_wait([&] { return scenario.replicas[0].is_serving(); });
+  const std::uint64_t record_count = kStepCount + 10 * BulkScenario::kSliceCount * scenario.writers.size();
+  const auto [low_count, high_count] =
+      std::minmax(scenario.replicas[1].transferred_record_count, scenario.replicas[2].transferred_record_count);
+  EXPECT_LE(low_count + high_count, record_count * 21 / 20);
+  EXPECT_GE(low_count, record_count / 4);
+}
+
+TEST(RoundsTest, RecoveryLeavesAPeerWhoseDiskStalls) {
+  BulkScenario scenario;
+  start_copy_from_slow_peers(scenario);
+  scenario.measure_wait([&] { return scenario.replicas[1].transferred_record_count > 0; });
+  scenario.replicas[1].disk_stalled_until = 3600 * kSecond;
+  scenario.measure_wait([&] { return scenario.replicas[0].is_serving(); });
+}
+
 TEST(RoundsTest, UnhealthyReplicaSetsThePaceOfNeitherStepsNorReads) {
   RelayScenario healthy;
   const Duration step_duration = healthy.run_sessions(2);
