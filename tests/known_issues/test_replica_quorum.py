@@ -4,7 +4,8 @@ import shutil
 
 from expected_failure import check_setup, expect_failure
 from harness import finish_program, run_program
-from promises.test_replica_placement import commit_without_third_replica, cut_log_before_order, read_refusal
+from promises.test_replica_placement import (commit_without_third_replica, cut_log_before_order,
+                                             lose_both_copies_of_a_commit, read_refusal)
 from served_venue import ServedVenue
 
 
@@ -51,12 +52,7 @@ def test_commit_that_two_logs_have_lost_is_reported(tmp_path):
 @expect_failure("a copy that stops inside its last log, before `log-sizes`, equals a complete older backup")
 def test_restore_that_stops_inside_its_last_file_does_not_end_the_refusal(tmp_path):
     with check_setup(), ServedVenue(tmp_path, 'failure_timeout = "10min"\n', duration_seconds=120) as venue:
-        commit_without_third_replica(venue)
-        spec = venue.command[1]
-        spec.write_text(spec.read_text().replace('"10min"', '"2s"'))
-        disk = venue.output_directory / "journal/journal-1"
-        backup = disk.rename(tmp_path / "backup")
-        shutil.rmtree(disk.with_name("journal-0"))
+        disk, backup = lose_both_copies_of_a_commit(venue, tmp_path)
         assert "have both lost files" in read_refusal(venue, 3)
         shutil.copytree(backup, disk, ignore=shutil.ignore_patterns("log-sizes"), dirs_exist_ok=True)
         cut_log_before_order(disk / "wal-0")

@@ -66,6 +66,17 @@ def commit_without_third_replica(venue, tokens=("first",)):
     kill_local_venue(venue)
 
 
+def lose_both_copies_of_a_commit(venue, tmp_path):
+    """Returns the directory of one of the two replicas, and its backup."""
+    commit_without_third_replica(venue)
+    spec = venue.command[1]
+    spec.write_text(spec.read_text().replace('"10min"', '"2s"'))
+    disk = venue.output_directory / "journal/journal-1"
+    backup = disk.rename(tmp_path / "backup")
+    shutil.rmtree(disk.with_name("journal-0"))
+    return disk, backup
+
+
 def cut_log_before_order(path):
     os.truncate(path, path.read_bytes().index(b"first") // 4096 * 4096)
 
@@ -184,12 +195,7 @@ def test_refusal_ends_when_the_lost_files_are_copied_back(tmp_path):
 @pytest.mark.parametrize("is_earlier_release", [False, True], ids=["this_release", "earlier_release"])
 def test_interrupted_restore_does_not_end_the_refusal(tmp_path, is_earlier_release):
     with ServedVenue(tmp_path, SPEC.replace('"2s"', '"10min"'), duration_seconds=120) as venue:
-        commit_without_third_replica(venue)
-        spec = venue.command[1]
-        spec.write_text(spec.read_text().replace('"10min"', '"2s"'))
-        disk = venue.output_directory / "journal/journal-1"
-        backup = disk.rename(tmp_path / "backup")
-        shutil.rmtree(disk.with_name("journal-0"))
+        disk, backup = lose_both_copies_of_a_commit(venue, tmp_path)
         if is_earlier_release:
             (backup / "log-sizes").unlink()
         for pattern in ("identity-*", "*"):
