@@ -55,6 +55,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A session could restore a checkpoint of an earlier attempt](journal/checkpoint-of-an-earlier-attempt.md)
 - [A replica with a damaged log counted as intact](journal/damaged-log-counted-as-intact.md)
 - [An intact disk was abandoned while a damaged peer needed it](journal/disk-abandoned-beside-unrecovered-peer.md)
+- [Each read of a lone survivor waited for a quorum](journal/each-read-waited-for-a-quorum.md)
 - [Empty replicas recovered from each other](journal/empty-replicas-recovered-from-each-other.md)
 - [`endpoints.json` waited for the third replica](journal/endpoints-waited-for-third-replica.md)
 - [A regression script counted reports that no export shows](journal/export-count-raced-with-sim.md)

@@ -1,5 +1,6 @@
 #include "journal/client/replicated_store.h"
 
+#include <map>
 #include <set>
 
 #include "journal/chain_source.h"
@@ -32,13 +33,16 @@ class ReplicatedStore final : public JournalStore {
   class Source;
   class Sink;
 
-  // The requests of a new session then leave at once. One replica is enough to read a committed link.
+  // The requests of a new session then leave at once. One replica is enough to read committed records, so a
+  // group without a quorum delays only the first session.
   GroupClient& connect_group(const std::string& extent) {
     const std::size_t group_index = connections_.find_group(extent);
     if (connections_.conserves_memory()) connections_.close_unread_groups(group_index);
     GroupConnection& group = connections_.get_group(group_index);
-    const Timestamp deadline = get_monotonic_time() + kLinkedTakeoverTimeout;
+    const Timestamp deadline =
+        quorum_deadlines_.try_emplace(group_index, get_monotonic_time() + kLinkedTakeoverTimeout).first->second;
     while (!group.has_quorum() && get_monotonic_time() < deadline) connections_.run_loop(deadline);
+    if (group.has_quorum()) quorum_deadlines_.erase(group_index);
     connections_.end_waits();
     return group.client;
   }
@@ -51,6 +55,7 @@ class ReplicatedStore final : public JournalStore {
 
   JournalConnections connections_;
   std::set<const ChainWriter*> writers_;
+  std::map<std::size_t, Timestamp> quorum_deadlines_;  // By index, of the groups that were last seen without a quorum.
 };
 
 class ReplicatedStore::Source final : public ExtentSource {

@@ -4,9 +4,11 @@
 #include <future>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/hash.h"
 #include "journal/directory/directory_store.h"
 #include "journal/directory/journal_directory.h"
+#include "journal/journal_intervals.h"
 #include "tests/support/memory_store.h"
 #include "tests/unit/journal/replica_processes.h"
 
@@ -238,6 +240,17 @@ TEST_F(ReplicatedJournalTest, OpenSinkWaitsUntilAQuorumIsFenced) {
   EXPECT_EQ(opening.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
   for (const int index : {0, 1}) replicas_.send_signal(index, SIGCONT);
   EXPECT_EQ(opening.get()->get_record_count(), records_.size());
+}
+
+// A publisher opens 256 sources for each slice of the feed.
+TEST_F(ReplicatedJournalTest, ReadsFromALoneReplicaDoNotEachWaitForAQuorum) {
+  write_sealed_stream(*store_, "a", kBulk, records_);
+  ASSERT_NO_FATAL_FAILURE(wait_for_full_redundancy());
+  for (const int index : {0, 1}) replicas_.pause_replica(index);
+  const std::vector<std::string> streams(1000, "a");
+  const Timestamp start_time = get_monotonic_time();
+  EXPECT_EQ(replicas_.connect()->read_records(streams, 7).back(), records_[7]);
+  EXPECT_LT(get_monotonic_time() - start_time, std::ssize(streams) * journal::kLinkedTakeoverTimeout / 2);
 }
 
 TEST_F(ReplicatedJournalTest, LaterOfTwoPendingSinksWins) {
