@@ -65,11 +65,12 @@ std::optional<TapeBlock> TapeReader::take_block() {
   std::uint64_t max_index = max_timestamp_index_;
   const itch::ValidPrefix prefix = itch::find_valid_prefix(pending_, [&](itch::MessageView message) {
     time = message.get_timestamp();
-    if (time >= max_time) {
-      max_time = time;
-      max_index = index;
-    }
     ++index;
+    if (time >= max_time) [[likely]] {
+      max_time = time;
+      max_index = index - 1;
+      return true;
+    }
     // A message of an unknown type may lack a timestamp.
     return max_time - time <= kMaxTimestampRegression || itch::get_expected_length(message.get_type()) == 0;
   });

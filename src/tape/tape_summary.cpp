@@ -36,10 +36,12 @@ TapeSummary summarize_tape(const Path& path) {
     for (const itch::MessageView message : messages) {
       const char type = message.get_type();
       ++counts_by_type[type];
-      summary.last_timestamp = std::max(summary.last_timestamp, message.get_timestamp());
-      const Duration regression = summary.last_timestamp - message.get_timestamp();
-      summary.raised_timestamp_count += regression > 0;
-      summary.max_timestamp_regression = std::max(summary.max_timestamp_regression, regression);
+      if (const Duration regression = summary.last_timestamp - message.get_timestamp(); regression > 0) [[unlikely]] {
+        ++summary.raised_timestamp_count;
+        summary.max_timestamp_regression = std::max(summary.max_timestamp_regression, regression);
+      } else {
+        summary.last_timestamp = message.get_timestamp();
+      }
       seconds.count_message(summary.last_timestamp);
       milliseconds.count_message(summary.last_timestamp);
       SymbolSummary& entry = summary.symbols[message.get_stock_locate()];
