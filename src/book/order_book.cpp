@@ -94,10 +94,11 @@ void OrderBook::preload_arrays(std::size_t message_count) const {
   }
 }
 
-// Loads the orders up to max_reference that `messages` change. Each loop reads what the previous one has loaded, and
+// Loads the existing orders that `messages` change. Each loop reads what the previous one has loaded, and
 // has no unpredictable branch, so its cache misses overlap.
 template <typename History>
-void OrderBook::preload_orders(MessageBatch messages, std::uint64_t max_reference, const History& history) const {
+void OrderBook::preload_orders(MessageBatch messages, const History& history) const {
+  const std::uint64_t max_reference = references_.get_max_reference();
   std::array<std::uint64_t, kBlockSize> values;
   std::size_t count = 0;
   for (std::size_t index = 0; index < messages.size(); ++index) {
@@ -288,14 +289,13 @@ template <bool kWritesEvents, typename History>
 void OrderBook::apply_batch(MessageBatch messages, MarketEvent* __restrict events, History& history) {
   kWritesEvents ? restore_levels() : discard_levels();
   preload_arrays(messages.size());
-  // A book with fewer orders than messages is soon in the cache anyway.
-  const bool is_small = orders_.size() <= messages.size();
+  // A book with fewer orders than messages is soon in the cache anyway, if it fits.
+  const bool is_small = orders_.size() <= std::min(messages.size(), kMaxPreloadSize / sizeof(BookOrder));
   if (is_small) preload_memory(std::as_bytes(std::span(orders_)), messages.size());
-  const std::uint64_t max_cold_reference = references_.get_max_reference();
   for (std::size_t first = 0; first < messages.size(); first += kBlockSize) {
     const MessageBatch block{messages.chunk,
                              messages.frame_offsets.subspan(first, std::min(kBlockSize, messages.size() - first))};
-    if (!is_small) preload_orders(block, max_cold_reference, history);
+    if (!is_small) preload_orders(block, history);
     for (std::size_t index = 0; index < block.size(); ++index) {
       if constexpr (kWritesEvents) {
         __builtin_prefetch(events + kEventPrefetchDistance, 1);

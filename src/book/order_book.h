@@ -66,7 +66,7 @@ class OrderBook {
   void discard_levels();
   void preload_arrays(std::size_t message_count) const;
   template <typename History>
-  void preload_orders(MessageBatch messages, std::uint64_t max_reference, const History& history) const;
+  void preload_orders(MessageBatch messages, const History& history) const;
   void remove_level(LevelIndex level);
   void add_free_slot();
   void describe_best_levels(MarketEvent& event) const;
