@@ -363,7 +363,8 @@ class _ImportScanner:
                 self.add_module(name.decode(errors="replace"), self.roots)
 
     def scan_data_file(self, path: str) -> None:
-        if os.path.isfile(path) and os.access(path, os.R_OK):
+        # The files of /proc have size 0, and a read of one can fail or block.
+        if os.path.isfile(path) and os.path.getsize(path) > 0 and os.access(path, os.R_OK):
             with open(path, "rb") as file:
                 if file.read(2) in (b"\x80\2", b"\x80\3", b"\x80\4", b"\x80\5"):
                     self.scan_pickle(file.read(_MAX_PICKLE_SIZE))

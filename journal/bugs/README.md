@@ -211,6 +211,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A strategy could catch its own flood halt](strategy-process/strategy-catches-flood-halt.md)
 - [One strategy's exit stopped the whole run](strategy-process/strategy-exit-stopped-run.md)
 - [A strategy's write to a wrong descriptor destroyed a backtest](strategy-process/stray-write-destroyed-backtest.md)
+- [A string constant that named a file of /proc rejected its strategy](strategy-process/string-constant-named-a-proc-file.md)
 - [A machine that could not load a library halted the strategy](strategy-process/unloadable-library-blamed-on-strategy.md)
 - [A halt's headline lost the exception, and its command did not reproduce it](strategy-process/wrong-halt-headline-and-command.md)
 

@@ -122,6 +122,11 @@ def test_parameter_file_adds_the_modules_that_a_callback_unpickles(tmp_path, tap
     assert read_signals(run_spec(tmp_path, tape, text, command="backtest")) == {"a": 7}
 
 
+def test_string_constant_may_name_a_file_whose_read_fails(tmp_path, tape):
+    write_files(tmp_path, {"a/subject.py": make_script("PATH = '/proc/self/ns/net'", "7")})
+    assert read_signals(run_spec(tmp_path, tape, make_entries("a"), command="backtest")) == {"a": 7}
+
+
 def test_archive_of_version_1_keeps_the_precedence_of_the_standard_library(tmp_path, tape):
     write_strategy(tmp_path / "a", 7)
     output_directory = run_spec(tmp_path, tape, make_entries("a"), command="backtest")
