@@ -64,7 +64,7 @@ class Checker:
 
     def check_finished_run(self, *references: "Checker") -> list[str]:
         """`references` are runs of the same tape and seed without faults, in virtual time."""
-        return self.check_sessions() or [*self._check_commands(), *self._check_verdicts(),
+        return self.check_sessions() or [*self._check_commands(), *self._check_verdicts(), *self._check_portfolio(),
                                          *chain.from_iterable(map(self._compare_runs, references))]
 
     def _check_incarnations(self) -> Iterator[str]:
@@ -126,6 +126,14 @@ class Checker:
                 actual = comparison["verdict"], (comparison.get("first_divergence") or {}).get("event_index")
                 if actual != (expected := self._derive_verdict(strategy, other_path)):
                     yield f"P4: {name} of {strategy.name} has verdict and event_index {actual}, expected {expected}"
+
+    def _check_portfolio(self) -> Iterator[str]:
+        """The launcher computes the summary's totals during the run, from records that a rebuild can replace."""
+        directory = self._run.output_directory
+        totals = json.loads((directory / "summary.json").read_text())["portfolio"]
+        expected = json.loads(self._run.run_command("portfolio", f"{directory}:live", "--json").stdout)
+        if not totals or totals != {key: expected[key] for key in totals}:
+            yield f"P1: the summary's portfolio {totals} differs from that of the stored run"
 
     def _derive_verdict(self, strategy: Strategy, other_path: str) -> tuple[str, int | None]:
         live_rows, other_rows = (self.sessions[f"{path}/{strategy.name}"] for path in ("live", other_path))

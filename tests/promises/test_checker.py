@@ -1,5 +1,9 @@
 """The workload exercises what the checker checks, and each check fails on a planted fault."""
 
+import copy
+import re
+import shutil
+
 import pytest
 
 from promises.checker import Checker
@@ -62,6 +66,15 @@ def test_wrong_event_index_is_a_violation(reference_run):
     index = list(map(type, rows)).index(Signal)
     rows[index - 1], rows[index] = rows[index], rows[index - 1]
     assert [violation[:2] for violation in checker.check_finished_run()] == ["P4", "P4"]
+
+
+def test_wrong_portfolio_in_the_summary_is_a_violation(tmp_path, reference_run):
+    run = copy.copy(reference_run)
+    run.output_directory = shutil.copytree(reference_run.output_directory, tmp_path / "output")
+    summary = run.output_directory / "summary.json"
+    summary.write_text(re.sub(r'("self_cross_count": *)', r"\g<1>1", summary.read_text()))
+    [violation] = Checker(run).check_finished_run()
+    assert "the summary's portfolio" in violation
 
 
 def test_later_forecast_voids_an_earlier_one_from_their_first_difference():
