@@ -26,11 +26,11 @@ std::size_t choose_tick_shard_count(const ClusterShape& shape) {
   return std::min<std::size_t>(shape.engines, std::max<std::size_t>(2, get_bulk_thread_count()));
 }
 
-void increase_level_quantities(const SliceView& slice) {
+void increase_bid_quantities(const SliceView& slice) {
   for (const Listing& listing : slice.listings) {
     const ByteSpan image = slice.partitions[get_partition(listing.locate)];
     for (const MarketEvent& event : get_instrument_events(image, listing.locate))
-      ++const_cast<MarketEvent&>(event).level_quantity;
+      ++const_cast<MarketEvent&>(event).bid_quantity;
   }
 }
 
@@ -140,7 +140,7 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       if (!part) return window_.wait_for_space(kNoSlice - 1);
       LOMOND_CHECK(part->view.info.index == index, "built slice {}; expected {}", part->view.info.index, index);
       if (is_bug_planted("alter_live_books") && config_.context.get_node().path == SessionPath::kLive) {
-        increase_level_quantities(part->view);
+        increase_bid_quantities(part->view);
       }
       std::optional<RingSlice> slice = assembler_.add_part(shard_index, *part);
       if (!slice) continue;
