@@ -72,7 +72,7 @@ struct WorkerPage {
   std::atomic<WindowIndex> window_index;
   std::atomic<std::uint32_t> move_count;
   CheckedWord is_ready;
-  CheckedWord has_stopped_matching;  // The worker itself needs no book index any more.
+  CheckedWord has_waived_index;  // The worker itself needs no book index any more.
   // The host sets a SessionMode. The worker answers with a HandoverState, after it has set the record count.
   CheckedWord session_mode;
   CheckedWord handover_state;

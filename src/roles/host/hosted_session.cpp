@@ -22,8 +22,8 @@ std::string format_usage_counter_name(std::string_view resource, const WorkerLau
 bool has_valid_words(const WorkerPage& page) {
   return std::ranges::none_of(
       std::array{&page.low, &page.end, &page.predictor_low, &page.predictor_end, &page.needs_prediction,
-                 &page.venue_slice, &page.recovery_slice, &page.is_ready, &page.has_stopped_matching,
-                 &page.session_mode, &page.handover_state, &page.handover_record_count},
+                 &page.venue_slice, &page.recovery_slice, &page.is_ready, &page.has_waived_index, &page.session_mode,
+                 &page.handover_state, &page.handover_record_count},
       [](const CheckedWord* word) { return *word == CheckedWord::kInvalid; });
 }
 

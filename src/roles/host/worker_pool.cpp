@@ -122,7 +122,7 @@ std::array<PoolDemand, kMaxWindowCount> WorkerPool::update_demand() {
     demand.slices.merge_demand(slices);
     const WorkerPage& page = worker.get_untrusted_page();
     const bool has_predictor = page.predictor_low != kMaxSliceCount;
-    if (needs_book_index(worker.get_launch().assignment.path) && (!page.has_stopped_matching || has_predictor))
+    if (needs_book_index(worker.get_launch().assignment.path) && (!page.has_waived_index || has_predictor))
       demand.indexed_low = std::min(demand.indexed_low, slices.low);
     demand.venue_slice = std::min(demand.venue_slice, venue_slice);
     demand.is_ready = demand.is_ready && is_ready;

@@ -171,7 +171,7 @@ class Worker {
     } else {
       BatchingVenue batching_venue(venue);
       OrderLoop loop(launch_.config, batching_venue);
-      OptionalLocalVenue local_venue(launch_.config, slices_, [this] { get_page().has_stopped_matching = true; });
+      OptionalLocalVenue local_venue(launch_.config, slices_, [this] { get_page().has_waived_index = true; });
       loop.set_local_venue(local_venue);
       loop.set_prediction_reader(open_predictions());
       run_session(setup, store_, slices_, loop, get_page().monitor);
