@@ -10,6 +10,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [An error at the start of a `live` host held the run forever](cluster/failed-start-of-live-host-hung.md)
 - [One strategy or a paused host could hold the others](cluster/host-stalls.md)
 - [A client whose loop is idle reports a broken link](cluster/idle-client-reports-broken-link.md)
+- [A host whose clock lagged got the verdict `adapter`](cluster/lagging-clock-gave-adapter.md)
 - [Builds above 256 MiB aborted the launcher](cluster/large-builds-aborted-the-launcher.md)
 - [Machines that answered late hid a running launch](cluster/late-machines-hid-a-running-launch.md)
 - [A late reply of a publisher's parent stalled its machine for good](cluster/late-parent-reply.md)

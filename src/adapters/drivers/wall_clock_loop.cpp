@@ -31,11 +31,13 @@ void WallClockLoop::recover_entry(const SessionEntry& entry) {
 
 void WallClockLoop::drive_session() {
   clock_ = ticks_.wait_for_clock();
+  if (is_bug_planted("lagging_host_clock")) clock_.epoch += 200 * kMillisecond;
   InputQueue& queue = session_->get_queue();
   // A predecessor may have delivered every stamped input, and released its ticks, without committing a frontier.
   while (session_->deliver_inputs(kNever)) {
   }
-  queue.get_feed().switch_source(ticks_);
+  FeedCursor& feed = queue.get_feed();
+  feed.switch_source(ticks_);
   // A late joiner's first tick can come before its start time.
   while (clock_.get_time() < last_stamp_.time) ticks_.poll_feed_end_time(clock_.get_wait(last_stamp_.time));
   for (;;) {
@@ -43,10 +45,14 @@ void WallClockLoop::drive_session() {
       begin_exchange(queue.get_time() + 1);
       complete_steps();
     }
-    const Timestamp feed_end_time = std::max(last_stamp_.feed_end_time, ticks_.poll_feed_end_time(0));
-    // Ticks without an event for this strategy need no stamp, but the end of the feed does.
-    const bool has_feed_input = skip_idle_ticks(queue.get_feed(), feed_end_time) || feed_end_time == kNever;
+    const Timestamp received_end_time = std::max(last_stamp_.feed_end_time, ticks_.poll_feed_end_time(0));
+    const bool has_event = skip_idle_ticks(feed, received_end_time);
     const Timestamp now = std::max(read_clock(), log_.get_position().last_delivery_time + 1);
+    // If this machine's clock lags the publisher's, an event waits until that has reached its timestamp.
+    const Timestamp feed_end_time =
+        has_event ? std::clamp(now + 1, last_stamp_.feed_end_time, received_end_time) : received_end_time;
+    // Ticks without an event for this strategy need no stamp, but the end of the feed does.
+    const bool has_feed_input = feed.get_next_time() < feed_end_time || feed_end_time == kNever;
     if ((has_feed_input && feed_end_time > last_stamp_.feed_end_time) || queue.get_timer_due_time() <= now) {
       session_->add_entry(last_stamp_ = {now, feed_end_time});
     }
@@ -54,7 +60,9 @@ void WallClockLoop::drive_session() {
     }
     if (log_.get_first_unanswered_order() != nullptr) continue;
     if (queue.is_drained()) return;
-    ticks_.poll_feed_end_time(clock_.get_wait(std::min(next_report_time_, queue.get_timer_due_time())));
+    Timestamp due_time = std::min(next_report_time_, queue.get_timer_due_time());
+    if (feed_end_time < received_end_time) due_time = std::min(due_time, feed.has_event() ? feed.get_next_time() : now);
+    ticks_.poll_feed_end_time(clock_.get_wait(due_time));
   }
 }
 

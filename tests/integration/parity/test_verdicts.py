@@ -122,6 +122,13 @@ def test_transport_bug_halts_before_delivery(tmp_path, tape, bug):
     assert halt["reason"] in comparison["explanation"]
 
 
+def test_host_whose_clock_lags_delivers_no_event_before_its_timestamp(tmp_path, tape):
+    text = 'clock = "wall"\n[wall]\nstart_time = "09:30:01"\nend_time = "09:30:05"\nspeed = 2\n' + QUOTER
+    run = run_spec(tmp_path, tape, text, planted_bug="lagging_host_clock")
+    assert read_verdicts(run) == {"quoter": ("environment", "identical")}
+    run_program("verify", run)
+
+
 def test_wall_clock_noise_is_environment(tmp_path, tape):
     text = 'clock = "wall"\n[wall]\nstart_time = "09:30:01"\nend_time = "09:30:05"\nspeed = 2\n' + QUOTER
     run = run_spec(tmp_path, tape, text)
