@@ -13,24 +13,6 @@ constexpr std::size_t kMaxPlanCount = 16;
 constexpr Duration kPlanInterval = 3 * kBalanceInterval;
 constexpr double kMinIdleShareBesideOtherRun = 0.5;
 
-// On the source they would need their own feed and books. On the target they copy the follower's. A host with further
-// strategies stays, because a writer that is superseded ends its whole host.
-void move_replays(ConfigurationDraft& draft, const PlannedMove& move) {
-  for (const NodeIndex host : draft.list_stateless_nodes(draft.nodes[move.host].machine)) {
-    const NodeSpec& spec = draft.get_spec(host);
-    const auto is_moving = [&](SessionAssignment session) {
-      return session.strategy_index == move.session.strategy_index;
-    };
-    if (spec.role != Role::kHost || spec.path != SessionPath::kReplay || draft.get_health(host).is_done ||
-        !std::ranges::all_of(spec.sessions, is_moving) ||
-        std::ranges::count(list_targets(draft, host), move.target) == 0)
-      continue;
-    draft.counters.sessions_moved += spec.sessions.size();
-    draft.assign_node(host, move.target);
-    draft.nodes[host].is_planned = true;
-  }
-}
-
 }  // namespace
 
 // A session that is moving counts on its target.
@@ -124,7 +106,6 @@ void BalancePolicy::balance_sessions(ConfigurationDraft& draft) {
     next_plan_times_[source] = now + kPlanInterval;
     for (const PlannedMove& move : plan_moves(settings, list_host_targets, source, model)) {
       if (!start_move(draft, move.host, {move.session}, move.target)) return;
-      if (move.takes_replays) move_replays(draft, move);
       next_move_times_[move.session] = now + std::max(settings.move_interval, static_cast<Duration>(history_duration));
     }
   }

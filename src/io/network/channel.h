@@ -42,7 +42,6 @@ class Channel {
   }
   void flush_output() { connection_.flush_output(); }
   void set_send_delay(Duration delay) { connection_.set_send_delay(delay); }
-  void suspend_wakeups(bool is_suspended) { connection_.suspend_wakeups(is_suspended); }
   std::size_t get_backlog_size() const { return connection_.get_backlog_size() + held_output_.size(); }
   void pause_input(bool is_paused) { connection_.pause_input(is_paused); }
   void close(std::string reason) { connection_.close(std::move(reason)); }

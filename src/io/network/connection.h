@@ -33,10 +33,6 @@ class Connection {
   void set_send_delay(Duration delay) { send_delay_ = delay; }
   // Moves a new connection on a local socket to SharedRings. It replaces TCP, so the injected network faults affect it.
   void use_shared_rings(SharedRings::Side side);
-  // See SharedRings. It has no effect on a socket.
-  void suspend_wakeups(bool is_suspended) {
-    if (rings_ && is_open()) rings_->suspend_wakeups(is_suspended);
-  }
   // Bytes that the socket has not accepted yet.
   std::size_t get_backlog_size() const { return output_.size() - sent_size_; }
   // Reads at most this much per turn of the loop, so that a burst does not delay other connections.

@@ -39,11 +39,6 @@ void SharedRings::stop_watching() {
   loop_.remove_source(*this);
 }
 
-void SharedRings::suspend_wakeups(bool is_suspended) {
-  const bool was_suspended = std::exchange(are_wakeups_suspended_, is_suspended);
-  if (was_suspended && !is_suspended && mapping_ && output_->read_count != sent_count_) wake_peer(EPOLLIN);
-}
-
 void SharedRings::map_memory(const FileDescriptor& file) {
   Ring* rings = mapping_.emplace(file.get(), true, 0, 2 * sizeof(Ring)).get_data<Ring>();
   output_ = &rings[side_ == Side::kServer ? 1 : 0];
@@ -73,7 +68,7 @@ ssize_t SharedRings::send_bytes(ByteSpan bytes) {
   std::memcpy(&output_->bytes[offset], bytes.data(), first_size);
   std::memcpy(output_->bytes.data(), bytes.data() + first_size, size - first_size);
   output_->written_count = sent_count_ += size;
-  if (!are_wakeups_suspended_) wake_peer(EPOLLIN);
+  wake_peer(EPOLLIN);
   return static_cast<ssize_t>(size);
 }
 
@@ -104,7 +99,7 @@ std::uint32_t SharedRings::get_ready_events() const {
 }
 
 bool SharedRings::prepare_sleep() {
-  if (mapping_) output_->awaited_events = requested_events_ & ~(are_wakeups_suspended_ ? +EPOLLIN : 0U);
+  if (mapping_) output_->awaited_events = requested_events_;
   return get_ready_events() == 0;
 }
 

@@ -26,8 +26,6 @@ class SharedRings final : PolledSource {
   ssize_t receive_bytes(std::span<std::uint8_t> buffer);
   // Initially, they are EPOLLIN.
   void change_events(std::uint32_t epoll_events) { requested_events_ = epoll_events; }
-  // While they are suspended, new bytes wake neither side, and wait for a pass of its loop that has another cause.
-  void suspend_wakeups(bool is_suspended);
   void stop_watching();
 
  private:
@@ -58,7 +56,6 @@ class SharedRings final : PolledSource {
   std::uint64_t received_count_ = 0;
   std::uint32_t requested_events_;
   bool is_watching_ = true;
-  bool are_wakeups_suspended_ = false;
   bool is_peer_closed_ = false;
 };
 

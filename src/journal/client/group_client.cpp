@@ -86,9 +86,7 @@ void GroupClient::handle_flushes(int replica_index, const FlushReply& reply) {
       first_send_time = std::min(first_send_time, handle_flush(replica_index, *next, now));
     }
   }
-  // The time before its wake-up is not the replica's latency.
-  const Timestamp start_time = std::max(first_send_time, std::min(queues_[replica_index].wakeup_time, now));
-  if (first_send_time != kNever) standby_selector_.add_sample(replica_index, now - start_time);
+  if (first_send_time != kNever) standby_selector_.add_sample(replica_index, now - first_send_time);
   send_round();
 }
 
@@ -128,9 +126,6 @@ void GroupClient::send_round_part(RoundPart part) {
 
 void GroupClient::send_round() {
   round_time_ = kNever;
-  for (int index = 0; index < kReplicaCount; ++index) {
-    if (queues_[index].wakeup_time == kNever) update_wakeups(index);
-  }
   const auto is_idle = [](const ReplicaQueues& queues) { return queues.unsent.empty() && !queues.has_open_round; };
   if (std::ranges::all_of(queues_, is_idle)) return;
   const Timestamp now = environment.get_time();
@@ -142,9 +137,7 @@ void GroupClient::send_round() {
   if (environment.is_local(indices[0])) std::swap(indices[0], indices[1]);
   const auto send_now = [&](int index) {
     send_appends(index, now, part_);
-    if (!options_.standby_index) return;
-    update_wakeups(index);
-    environment.flush_output(index);
+    if (options_.standby_index) environment.flush_output(index);
   };
   send_now(indices[0]);
   if (is_hedging_ && environment.is_local(indices[1]) && standby_selector_.can_answer_first(waits, standby_index_))
@@ -153,36 +146,11 @@ void GroupClient::send_round() {
   if (!options_.standby_index || !defer_batch(get_waits(now), now)) send_appends(standby_index_, now);
 }
 
-// A peer owes a reply, which ends the suspension, and no commit lacks only the local flush.
-bool GroupClient::can_suspend_wakeups(int replica_index) const {
-  const WriterQueue& unflushed = queues_[replica_index].unflushed;
-  if (is_hedging_ || unflushed.empty() || !environment.is_local(replica_index)) return false;
-  return std::ranges::all_of(unflushed, [&](const WriterLink& link) {
-    const auto& local = link.writer->replicas_[replica_index];
-    const auto& first = link.writer->replicas_[(replica_index + 1) % kReplicaCount];
-    const auto& second = link.writer->replicas_[(replica_index + 2) % kReplicaCount];
-    return (first.unflushed_link.is_linked() || second.unflushed_link.is_linked()) &&
-           std::max(first.flushed_length, second.flushed_length) <= local.flushed_length;
-  });
-}
-
-void GroupClient::update_wakeups(int replica_index) {
-  Timestamp& wakeup_time = queues_[replica_index].wakeup_time;
-  const bool is_suspended = can_suspend_wakeups(replica_index);
-  if (is_suspended == (wakeup_time == kNever)) return;
-  wakeup_time = is_suspended ? kNever : environment.get_time();
-  environment.suspend_wakeups(replica_index, is_suspended);
-}
-
 StandbySelector::Waits GroupClient::get_waits(Timestamp now) const {
   StandbySelector::Waits waits{};
   for (int index = 0; index < kReplicaCount; ++index) {
-    const ReplicaQueues& queues = queues_[index];
-    if (!is_available(index)) {
-      waits[index] = kNever;
-    } else if (!queues.unflushed.empty() && queues.wakeup_time != kNever) {
-      waits[index] = now + 1 - std::max(queues.unflushed.front().entry_time, queues.wakeup_time);
-    }
+    if (is_awaited(index))
+      waits[index] = is_available(index) ? now + 1 - queues_[index].unflushed.front().entry_time : kNever;
   }
   return waits;
 }

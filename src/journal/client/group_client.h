@@ -21,8 +21,6 @@ class ClientEnvironment {
   virtual void send_request(int replica_index, const Request& request) = 0;
   // Sends the replica's queued requests now.
   virtual void flush_output(int /*replica_index*/) {}
-  // Meanwhile, requests to a local replica and its replies may wait until their receiver wakes for another reason.
-  virtual void suspend_wakeups(int /*replica_index*/, bool /*is_suspended*/) {}
   // Whether so much output waits for the replica that appends should skip it.
   virtual bool is_congested(int replica_index) const = 0;
   // Whether the replica is on the client's machine, in a cluster of several.
@@ -88,8 +86,7 @@ class GroupClient {
   // As send_round, for a round in several parts. Replicas flush it after a call with another `part` than kPartial.
   void send_round_part(RoundPart part);
 
-  // Without hedging, a round goes to one peer of a local replica, which saves half of its packets. The local replica is
-  // woken only when that peer has answered, unless it has flushed the round with another client's by then.
+  // Without hedging, a round goes to one peer of a local replica, which saves half of its packets.
   void set_hedging(bool is_hedging) { is_hedging_ = is_hedging; }
 
   bool is_available(int replica_index) const { return views_[replica_index].has_value(); }
@@ -150,7 +147,6 @@ class GroupClient {
     WriterQueue unflushed;
     std::size_t unsent_size = 0;
     Timestamp batch_deadline = kNever;
-    Timestamp wakeup_time = 0;  // The end of the last suspension of its wake-ups, or kNever during one.
     bool is_congested = false;    // As of the last attempt to send.
     bool has_open_round = false;  // Its last RoundRequest was partial.
   };
@@ -163,8 +159,6 @@ class GroupClient {
   StandbySelector::Waits get_waits(Timestamp now) const;
   // Returns the replica that should forward a writer's next bulk records, if any.
   std::optional<int> select_forwarder(SessionId session_id) const;
-  bool can_suspend_wakeups(int replica_index) const;
-  void update_wakeups(int replica_index);
   bool defer_batch(const StandbySelector::Waits& waits, Timestamp now);
   void send_appends(int replica_index, Timestamp now, RoundPart part = RoundPart::kWhole);
 

@@ -21,9 +21,6 @@ class GroupConnection final : public ClientEnvironment {
   void flush_output(int replica_index) override {
     if (Channel* channel = channels_[replica_index]->get_channel()) channel->flush_output();
   }
-  void suspend_wakeups(int replica_index, bool is_suspended) override {
-    if (Channel* channel = channels_[replica_index]->get_channel()) channel->suspend_wakeups(is_suspended);
-  }
   bool is_congested(int replica_index) const override { return get_backlog_size(replica_index) > kMaxBacklogSize; }
   bool is_local(int replica_index) const override { return is_local_ && is_local_(first_replica_ + replica_index); }
   Timestamp get_time() const override { return get_monotonic_time(); }

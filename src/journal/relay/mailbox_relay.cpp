@@ -123,9 +123,7 @@ void MailboxRelay::read_request(Client& client, Timestamp now) {
   if (request == RelayRequest::kRecordEnd) {
     client.state = State::kWaitingForRound;
     for (const std::size_t offset : {32, 96}) __builtin_prefetch(&client.mailbox.payload[offset]);
-    const double progress = client.mailbox.progress;
-    client.is_ahead = environment_.get_ahead_progress() > 0 && progress >= environment_.get_ahead_progress();
-    client.group->policy->add_record(client, progress, now);
+    client.group->policy->add_record(client, client.mailbox.progress, now);
     client.sets_pace = client.progress < environment_.get_ahead_progress();
     if (++period_request_count_ > 2 * clients_.size()) {
       min_progress_ = {kBackgroundProgress, min_progress_[0]};

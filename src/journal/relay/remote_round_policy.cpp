@@ -16,11 +16,6 @@ constexpr int kLatencyPerHold = 2;
 // A writer with half of the leader's steps or more settles at this lead, which absorbs its bursts.
 constexpr double kMinDeferredLead = kProgressPerWindow / 4;
 
-// A writer that the run does not wait for can wait for any leader.
-double get_waiting_progress(const RoundPolicy::Writer& writer) {
-  return writer.is_ahead ? kBackgroundProgress : writer.progress;
-}
-
 }  // namespace
 
 bool RemoteRoundPolicy::Leader::is_far_behind(const Writer& other) const {
@@ -32,7 +27,7 @@ void RemoteRoundPolicy::add_record(Writer& writer, double progress, Timestamp no
   end_turn(writer);
   writer.update_progress(progress, kSmoothedStepCount, now);
   waiting_writers_.push_back(&writer);
-  min_progress_ = std::min(min_progress_, get_waiting_progress(writer));
+  min_progress_ = std::min(min_progress_, writer.progress);
 }
 
 void RemoteRoundPolicy::end_turn(Writer& writer) {
@@ -105,7 +100,7 @@ void RemoteRoundPolicy::remove_writer(Writer& writer) {
 
 void RemoteRoundPolicy::update_min_progress() {
   min_progress_ = kBackgroundProgress;
-  for (const Writer* writer : waiting_writers_) min_progress_ = std::min(min_progress_, get_waiting_progress(*writer));
+  for (const Writer* writer : waiting_writers_) min_progress_ = std::min(min_progress_, writer->progress);
 }
 
 RoundPolicy::QuietPeriod RemoteRoundPolicy::get_quiet_period(Timestamp now) const {

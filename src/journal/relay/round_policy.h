@@ -33,8 +33,7 @@ class RoundPolicy {
     double return_rate = 1;    // The share of its recent turns that were short enough for a hold.
     double urgency = 0;        // Positive if it should not miss the round after its commit. The greatest runs first.
     bool is_critical = false;  // The round after its commit waits for its next record.
-    bool sets_pace = false;    // It is known to be among the slowest of the whole run,
-    bool is_ahead = false;     // or known not to be.
+    bool sets_pace = false;    // It is known to be among the slowest of the whole run.
 
     bool has_steps() const { return kRealTimeProgress < progress && progress < kBackgroundProgress; }
 

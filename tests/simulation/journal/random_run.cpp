@@ -33,10 +33,6 @@ class RandomRun : FaultyGroup {
     }
   }
 
-  void add_local_replicas() {
-    for (ClientNode& client : cluster_.clients) client.local_replica_index = random_.draw_below(kReplicaCount);
-  }
-
   std::uint64_t run_phases() {
     run_fault_phase();
     run_recovery_phase();
@@ -236,13 +232,6 @@ std::uint64_t simulate_random_run(std::uint64_t seed, AppendMode append_mode) {
 }
 
 void simulate_gray_failure(std::uint64_t seed) { RandomRun(seed, AppendMode::kRelayed).run_phases_with_gray_failure(); }
-
-void simulate_local_replicas(std::uint64_t seed) {
-  RandomRun run(seed, AppendMode::kRelayed);
-  run.add_local_replicas();
-  if (seed % 2 == 0) return run.run_phases_with_gray_failure();
-  run.run_phases_with_lost_replica();
-}
 
 void simulate_permanent_replica_loss(std::uint64_t seed, AppendMode append_mode) {
   RandomRun(seed, append_mode).run_phases_with_lost_replica();

@@ -19,7 +19,4 @@ void simulate_permanent_replica_loss(std::uint64_t seed, AppendMode append_mode)
 // As above, but for good one replica's disk stalls, or it is paused, or some of its links are cut.
 void simulate_gray_failure(std::uint64_t seed);
 
-// One of those two runs, in which each relay has a replica on its machine.
-void simulate_local_replicas(std::uint64_t seed);
-
 }  // namespace lomond::journal

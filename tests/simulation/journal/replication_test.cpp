@@ -48,10 +48,6 @@ TEST(RandomRunTest, FinishesWithAStalledDiskOrCutLinks) {
   simulate_seeds(get_test_seeds(kDefaultSeedCount / 4, 0), simulate_gray_failure);
 }
 
-TEST(RandomRunTest, FinishesWithLocalReplicasWhoseWakeupsAreSuspended) {
-  simulate_seeds(get_test_seeds(kDefaultSeedCount / 4, 0), simulate_local_replicas);
-}
-
 TEST(RandomRunTest, IgnoresAFenceRequestFromAReplacedConnection) {
   EXPECT_NO_THROW(simulate_permanent_replica_loss(1'010'810'373, AppendMode::kBatches));
 }

@@ -92,22 +92,6 @@ TEST(RoundsTest, SessionThatIsAheadSendsItsRoundsToOnePeer) {
   EXPECT_LT(counts[0] + counts[2], kStepCount * 3 / 2);
 }
 
-TEST(RoundsTest, OnlySessionsThatAreAheadSuspendTheLocalReplicasWakeups) {
-  RelayScenario scenario;
-  ClientNode& client = scenario.clients[0];
-  client.local_replica_index = 1;
-  scenario.replicas[1].max_disk_delay /= 10;
-  scenario.run_sessions(1);
-  EXPECT_EQ(client.suspension_count, 0U);
-
-  scenario.relay.ahead_progress = 0.5;
-  client.round_counts = {};
-  scenario.run_sessions(1);
-  EXPECT_GT(client.suspension_count, kStepCount * 3 / 4);
-  // Its delayed acknowledgements must not make it the standby.
-  EXPECT_GT(client.round_counts[1], kStepCount * 9 / 10);
-}
-
 TEST(RoundsTest, SessionThatSetsThePaceDoesNotWaitForTheTurnsOfOthers) {
   const auto measure_slowest_session = [](double ahead_progress) {
     RelayScenario scenario;

@@ -232,28 +232,6 @@ ClientNode::ClientNode(Simulator& simulator, int index, ClientOptions options)
   poll_wakeup_time();
 }
 
-void ClientNode::handle_reply(int replica_index, const Reply& reply) {
-  if (replica_index == local_replica_index) {
-    if (are_wakeups_suspended_ && std::holds_alternative<FlushReply>(reply)) return held_flushes_.push_back(reply);
-    deliver_held_flushes();
-  }
-  group.handle_reply(replica_index, reply);
-  on_event();
-}
-
-void ClientNode::suspend_wakeups(int, bool is_suspended) {
-  are_wakeups_suspended_ = is_suspended;
-  suspension_count += is_suspended ? 1 : 0;
-  if (!is_suspended) schedule_event(0, [this] { deliver_held_flushes(); });
-}
-
-void ClientNode::deliver_held_flushes() {
-  for (const Reply& reply : std::exchange(held_flushes_, {})) {
-    group.handle_reply(local_replica_index.value(), reply);
-    on_event();
-  }
-}
-
 void ClientNode::poll_wakeup_time() {
   if (group.get_wakeup_time() <= get_time()) {
     group.handle_wakeup();

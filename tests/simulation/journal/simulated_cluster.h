@@ -170,17 +170,15 @@ class ClientNode final : public Node, ClientEnvironment {
   std::array<std::size_t, kReplicaCount> round_counts{};
   std::size_t partial_round_count = 0;
   std::size_t sent_seal_count = 0;
-  std::size_t suspension_count = 0;
   std::optional<int> local_replica_index;
 
  private:
   void handle_connect(int replica_index) override { group.handle_connect(replica_index); }
-  void handle_reply(int replica_index, const Reply& reply) override;
+  void handle_reply(int replica_index, const Reply& reply) override {
+    group.handle_reply(replica_index, reply);
+    on_event();
+  }
   void handle_disconnect(int replica_index) override {
-    if (replica_index == local_replica_index) {
-      are_wakeups_suspended_ = false;
-      held_flushes_.clear();
-    }
     group.handle_disconnect(replica_index);
     on_event();
   }
@@ -192,16 +190,10 @@ class ClientNode final : public Node, ClientEnvironment {
     }
     send_to_replica(replica_index, request);
   }
-  void suspend_wakeups(int replica_index, bool is_suspended) override;
   bool is_congested(int replica_index) const override { return get_queued_request_count(replica_index) > 12; }
   bool is_local(int replica_index) const override { return replica_index == local_replica_index; }
   Timestamp get_time() const override { return simulator_.get_time(); }
   void poll_wakeup_time();
-  void deliver_held_flushes();
-
-  bool are_wakeups_suspended_ = false;
-  // Of the local replica. Only the end of the suspension or another kind of reply delivers them.
-  std::vector<Reply> held_flushes_;
 };
 
 // A process with a client of each group. Every stream starts in group 0.

@@ -1,7 +1,6 @@
 #include "io/network/shared_rings.h"
 
 #include <gtest/gtest.h>
-#include <poll.h>
 
 #include <thread>
 
@@ -15,8 +14,7 @@ using enum SharedRings::Side;
 // Collects its input.
 struct Peer {
   Peer(FileDescriptor socket, SharedRings::Side side)
-      : descriptor(socket.get()),
-        connection(
+      : connection(
             loop, std::move(socket),
             [this](ByteSpan bytes) {
               append_bytes(input, bytes);
@@ -26,7 +24,6 @@ struct Peer {
     connection.use_shared_rings(side);
   }
 
-  const int descriptor;
   EventLoop loop;
   Bytes input;
   std::optional<std::string> close_reason;
@@ -37,11 +34,6 @@ Bytes make_pattern(std::size_t size) {
   Bytes bytes(size);
   for (std::size_t index = 0; index < size; ++index) bytes[index] = static_cast<std::uint8_t>(index % 251);
   return bytes;
-}
-
-bool is_readable(int descriptor) {
-  pollfd request{descriptor, POLLIN};
-  return poll(&request, 1, 0) == 1;
 }
 
 class SharedRingsTest : public testing::Test {
@@ -68,43 +60,6 @@ TEST_F(SharedRingsTest, WakesSleepingPeersInBothDirections) {
   server_thread.join();
   EXPECT_EQ(client_.input, expected);
   EXPECT_EQ(server_.input, expected);
-}
-
-TEST_F(SharedRingsTest, SendsNoWakeupInEitherDirectionDuringASuspension) {
-  client_.loop.run_once();
-  client_.connection.suspend_wakeups(true);
-  // The action runs after the peer's rings have prepared for its sleep.
-  const auto run_while_asleep = [](Peer& peer, const std::function<void()>& action) {
-    struct Source final : PolledSource {
-      const std::function<void()>* action = nullptr;
-      bool prepare_sleep() override {
-        (*action)();
-        return false;
-      }
-      bool poll_events() override { return false; }
-    } source;
-    source.action = &action;
-    peer.loop.run_due_timers();
-    peer.loop.add_source(source);
-    peer.loop.run_once();
-    peer.loop.remove_source(source);
-  };
-  const auto send_pattern = [](Peer& peer) {
-    peer.connection.send_bytes(make_pattern(10));
-    peer.connection.flush_output();
-  };
-  run_while_asleep(client_, [&] {
-    send_pattern(server_);
-    EXPECT_FALSE(is_readable(client_.descriptor));
-  });
-  run_while_asleep(server_, [&] {
-    send_pattern(client_);
-    EXPECT_FALSE(is_readable(server_.descriptor));
-    client_.connection.suspend_wakeups(false);
-    EXPECT_TRUE(is_readable(server_.descriptor));
-  });
-  EXPECT_EQ(client_.input, make_pattern(10));
-  EXPECT_EQ(server_.input, make_pattern(10));
 }
 
 TEST_F(SharedRingsTest, DeliversAllInputBeforeThePeersEnd) {

@@ -18,8 +18,8 @@ struct Plan {
   std::vector<PlannedMove> moves;
   double time = 0;  // The longest of the machines that the moves delay.
 
-  void add_move(ModeledSession session, MachineIndex target, bool takes_replays = false) {
-    moves.push_back({session.host, session.get_load().session, target, takes_replays});
+  void add_move(ModeledSession session, MachineIndex target) {
+    moves.push_back({session.host, session.get_load().session, target});
     session.is_movable = false;
     model.add_session(session, target);
     model.reserve_machine(target, session.get_strategy_index());
@@ -169,10 +169,7 @@ class MovePlanner {
         const double margin =
             net_gain >= settings_.min_gain * run_time_ ? settings_.min_gain : settings_.eviction_margin;
         if (net_gain > min_gain && target->prediction.time <= max_time - margin * run_time_) {
-          const SessionLoad& load = neighbor.session.get_load();
-          plan.add_move(
-              neighbor.session, target->machine,
-              load.session.path == SessionPath::kSim && load.remaining_share >= settings_.min_replay_move_share);
+          plan.add_move(neighbor.session, target->machine);
           plan.time = std::max(plan.time, target->prediction.time);
           continue;
         }

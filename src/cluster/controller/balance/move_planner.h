@@ -12,7 +12,6 @@ struct PlannedMove {
   NodeIndex host = 0;
   SessionAssignment session;
   MachineIndex target = 0;
-  bool takes_replays = false;
 };
 
 // Returns the machines that can run the host instead of its own.

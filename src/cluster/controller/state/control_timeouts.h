@@ -84,8 +84,6 @@ struct ControlSettings {
   double min_eviction_gain = 0.005;
   // Likewise: how much sooner the target of such a move must finish, unless the move gains min_gain.
   double eviction_margin = 0.12;
-  // Of the tape. With this much left, the replays of an evicted `sim` session start again on its target.
-  double min_replay_move_share = 0.6;
   // Of the source's time. A slower follower would need longer than the day so far to catch up.
   double max_follower_share = 0.55;
   // A busier machine gets no session from the balancer. Runs that share a saturated cluster raise it, because there a
