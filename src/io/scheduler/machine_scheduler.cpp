@@ -38,7 +38,6 @@ class MachineScheduler {
     policy_.update_loads(measure_loads());
     table_.has_spare_session_cores = policy_.has_spare_cores(Stage::kSession);
     update_pollers();
-    publish_session_cores();
     for (const Stage stage : kServiceStages) pin_services(stage);
     confine_bulk_tasks();
   }
@@ -146,12 +145,6 @@ class MachineScheduler {
       }
     }
     for (auto& [key, poller] : stopping_pollers_) poller.request_stop();
-  }
-
-  void publish_session_cores() {
-    std::array<std::uint64_t, kMaxCoreCount / 64> words{};
-    for (const int core : policy_.get_cores(Stage::kSession)) words.at(core / 64) |= std::uint64_t{1} << core % 64;
-    std::ranges::copy(words, table_.session_cores.begin());
   }
 
   void pin_services(Stage stage) {

@@ -32,7 +32,7 @@ ScheduledTask::ScheduledTask(TaskTable& table, Stage stage, pid_t task_id) : tab
   }
   TaskSlot& slot = table.slots[index_];
   slot.stage = stage;
-  slot.core = slot.home_core = kNoCore;
+  slot.core = kNoCore;
   slot.polling_time = 0;
   slot.task_id = task_id;
   for (TaskIndex count = table.slot_count; count <= index_;) table.slot_count.compare_exchange_weak(count, index_ + 1);

@@ -7,7 +7,6 @@
 #include "base/log.h"
 #include "io/local_socket.h"
 #include "io/scheduler/busy_poller.h"
-#include "io/scheduler/session_spreader.h"
 #include "journal/client/journal_connections.h"
 #include "journal/relay/mailbox_relay.h"
 #include "journal/relay/relay_protocol.h"
@@ -128,16 +127,6 @@ class CommitRelay::Implementation final : RelayEnvironment {
     return tasks_.has_spare_session_cores && writers_[index]->task->get_slot().is_dispatched;
   }
 
-  void prepare_turns(std::span<const MailboxIndex> critical, std::span<const MailboxIndex> others) override {
-    const auto list_sessions = [this](std::span<const MailboxIndex> indices) {
-      std::vector<TaskIndex> sessions;
-      sessions.reserve(indices.size());
-      for (const MailboxIndex index : indices) sessions.push_back(writers_[index]->task->get_index());
-      return sessions;
-    };
-    spreader_.spread_sessions(list_sessions(critical), list_sessions(others));
-  }
-
   double get_ahead_progress() const override { return config_.read_ahead_progress(); }
 
   const RelayConfig config_;
@@ -148,7 +137,6 @@ class CommitRelay::Implementation final : RelayEnvironment {
   FileDescriptor doorbell_file_ = create_memory_file(sizeof(RelayDoorbell));
   SharedMapping doorbell_{doorbell_file_.get(), true};
   BusyPoller poller_;
-  SessionSpreader spreader_{tasks_};
   TailPublisher tails_{config_.tail_size};
   std::map<int, Peer> peers_;   // By socket.
   std::vector<Peer*> writers_;  // By mailbox index.

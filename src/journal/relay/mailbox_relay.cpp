@@ -175,14 +175,9 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
   if (part != RoundPart::kLast) return;
   group.policy->select_critical_writers();
   group.acknowledgement_count = group.client.acknowledgement_count;
-  critical_indices_.clear();
-  other_urgent_indices_.clear();
   for (RoundPolicy::Writer* writer : group.policy->get_urgent_writers()) {
-    auto& client = static_cast<Client&>(*writer);
-    if (client.writer) client.writer->set_urgent(true);
-    (client.is_critical ? critical_indices_ : other_urgent_indices_).push_back(client.index);
+    if (auto& chain_writer = static_cast<Client*>(writer)->writer) chain_writer->set_urgent(true);
   }
-  environment_.prepare_turns(critical_indices_, other_urgent_indices_);
 }
 
 // The disk flushes the two logs one after the other. During the second flush, the critical writers get their cores.

@@ -7,7 +7,6 @@
 #include "io/process.h"
 #include "io/scheduler/core_poller.h"
 #include "io/scheduler/machine_scheduler.h"
-#include "io/scheduler/session_spreader.h"
 
 namespace lomond {
 namespace {
@@ -17,7 +16,7 @@ class TurnDispatchTest : public testing::Test {
   ScheduledTask& add_session(int core) {
     ScheduledTask& session = sessions_.emplace_back(table_, Stage::kSession);
     table_.slots[session.get_index()].is_dispatched = true;
-    table_.slots[session.get_index()].home_core = core;
+    table_.slots[session.get_index()].core = core;
     return session;
   }
 
@@ -26,18 +25,6 @@ class TurnDispatchTest : public testing::Test {
     session.grant_turn(0, next_time_);
     EXPECT_EQ(selector_.take_session(next_time_ += kMillisecond), session.get_index());
     return session;
-  }
-
-  std::vector<TaskIndex> add_sessions(const CoreList& cores) {
-    std::vector<TaskIndex> indices;
-    for (const int core : cores) indices.push_back(add_session(core).get_index());
-    return indices;
-  }
-
-  CoreList get_home_cores(const std::vector<TaskIndex>& indices) const {
-    CoreList cores;
-    for (const TaskIndex index : indices) cores.push_back(table_.slots[index].home_core);
-    return cores;
   }
 
   Timestamp next_time_ = 0;
@@ -85,35 +72,6 @@ TEST_F(TurnDispatchTest, OnlyAnUrgentSessionMovesToACoreThatHasOtherWork) {
   for (const ScheduledTask* expected : {&own_urgent, &urgent, &own, &other}) {
     EXPECT_EQ(selector_.take_session(kSecond), expected->get_index());
   }
-}
-
-TEST_F(TurnDispatchTest, MovesOnlyTheCriticalSessionsThatExceedACoresShare) {
-  table_.session_cores[0] = 0b11110;
-  SessionSpreader spreader(table_);
-  const std::vector critical = add_sessions({1, 1, 2});
-  spreader.spread_sessions(critical, add_sessions({3}));
-  EXPECT_EQ(get_home_cores(critical), CoreList({1, 4, 2}));
-  const std::vector more_critical = add_sessions({1, 1, 1, 2, 4, 7});
-  spreader.spread_sessions(more_critical, {});
-  EXPECT_EQ(get_home_cores(more_critical), CoreList({1, 1, 3, 2, 4, 2}));
-}
-
-TEST_F(TurnDispatchTest, SpreadsNoSessionWithoutReservedCores) {
-  const std::vector critical = add_sessions({kNoCore, kNoCore});
-  SessionSpreader(table_).spread_sessions(critical, {});
-  EXPECT_EQ(get_home_cores(critical), CoreList({kNoCore, kNoCore}));
-}
-
-TEST_F(TurnDispatchTest, ASpreadSessionRunsOnItsNewCoreAtOnce) {
-  table_.session_cores[0] = 0b11;
-  ScheduledTask& urgent = add_own_session();
-  const ScheduledTask& staying = add_session(1);
-  ScheduledTask& moving = add_session(1);
-  SessionSpreader(table_).spread_sessions(std::array{staying.get_index(), moving.get_index()}, {});
-  urgent.grant_turn(-0.6, kSecond);
-  moving.grant_turn(-0.9, kSecond);
-  EXPECT_EQ(TurnSelector(table_, 1).take_session(kSecond), std::nullopt);
-  EXPECT_EQ(selector_.take_session(kSecond), moving.get_index());
 }
 
 TEST_F(TurnDispatchTest, RunsEachTurnOnThePollersCore) {
