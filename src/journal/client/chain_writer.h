@@ -35,7 +35,7 @@ class ChainWriter {
   void append_record(ByteSpan record) { append_records({&record, 1}); }
   void append_records(std::span<const ByteSpan> records) { writer_->append_records(records); }
   void append_seal() { writer_->append_seal(kFinalSeal); }
-  void set_urgent(bool is_urgent) { writer_->set_urgent(is_urgent); }
+  void set_urgency(double urgency) { writer_->set_urgency(urgency); }
 
   // The digests of the records start at 0 in each extent. `handler` is also called, without records, after a move.
   void set_commit_handler(std::function<void(const RecordBatch&)> handler) { on_commit_ = std::move(handler); }

@@ -1,5 +1,8 @@
 #include "journal/client/group_client.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/error.h"
 #include "journal/client/stream_writer.h"
 #include "journal/journal_intervals.h"
@@ -73,19 +76,25 @@ void GroupClient::handle_flushes(int replica_index, const FlushReply& reply) {
   const Timestamp now = environment.get_time();
   Timestamp first_send_time = kNever;
   acknowledgement_count += replica_index == standby_index_ ? 0 : 1;
-  const auto is_urgent = [this](const FlushedLength& flush) {
+  const auto get_urgency = [this](const FlushedLength& flush) {
     const auto position = writers_.find(flush.session_id);
-    return position != writers_.end() && position->second->is_urgent_;
+    return position != writers_.end() ? position->second->urgency_ : 0;
   };
-  const bool has_urgent_writer = options_.has_shared_disk && std::ranges::any_of(reply.lengths, is_urgent);
-  // A round was held for its last records, so those are the most urgent.
-  for (auto next = reply.lengths.rbegin(); next != reply.lengths.rend(); ++next) {
-    if (has_urgent_writer && !is_urgent(*next)) {
-      deferred_flushes_.emplace_back(replica_index, *next);
+  const bool has_urgent_writer = options_.has_shared_disk && std::ranges::any_of(reply.lengths, get_urgency);
+  urgent_flushes_.clear();
+  // A round waits for its last records, so their writers have the most steps.
+  for (const FlushedLength& flush : reply.lengths | std::views::reverse) {
+    if (!has_urgent_writer) {
+      first_send_time = std::min(first_send_time, handle_flush(replica_index, flush, now));
+    } else if (const double urgency = get_urgency(flush); urgency > 0) {
+      urgent_flushes_.emplace_back(urgency, flush);
     } else {
-      first_send_time = std::min(first_send_time, handle_flush(replica_index, *next, now));
+      deferred_flushes_.emplace_back(replica_index, flush);
     }
   }
+  std::ranges::sort(urgent_flushes_, std::greater(), [](const auto& entry) { return entry.first; });
+  for (const auto& [urgency, flush] : urgent_flushes_)
+    first_send_time = std::min(first_send_time, handle_flush(replica_index, flush, now));
   if (first_send_time != kNever) standby_selector_.add_sample(replica_index, now - first_send_time);
   send_round();
 }

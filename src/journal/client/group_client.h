@@ -168,6 +168,7 @@ class GroupClient {
   std::array<ReplicaQueues, kReplicaCount> queues_;
   // By replica index. They came with those of urgent writers, and precede every other kind of reply.
   std::deque<std::pair<int, FlushedLength>> deferred_flushes_;
+  std::vector<std::pair<double, FlushedLength>> urgent_flushes_;  // Of the last reply, with their urgencies.
   StandbySelector standby_selector_;
   int standby_index_ = 0;
   bool is_hedging_ = true;

@@ -48,8 +48,9 @@ class StreamWriter final : public ClientSession {
   // `handler` is called after each commit, with its records, and when the writer stops. It may only append a seal.
   void set_commit_handler(std::function<void(const RecordBatch&)> handler) { on_commit_ = std::move(handler); }
 
-  // On a shared disk, the other acknowledgements of a message that has an urgent writer's wait for the next wake-ups.
-  void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
+  // On a shared disk, a message's acknowledgements are handled by decreasing urgency. If any has a positive one, those
+  // with 0 wait for the next wake-ups.
+  void set_urgency(double urgency) { urgency_ = urgency; }
 
   Phase get_phase() const { return phase_; }
   const std::string& get_stream() const { return stream_; }
@@ -121,7 +122,7 @@ class StreamWriter final : public ClientSession {
 
   Epoch epoch_;
   Phase phase_ = Phase::kFencing;
-  bool is_urgent_ = false;
+  double urgency_ = 0;
   std::array<ReplicaProgress, kReplicaCount> replicas_;
   // The records from retained_length_ on: those that are uncommitted, or wait for the standby's next batch.
   RecordQueue records_;

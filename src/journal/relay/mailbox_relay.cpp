@@ -160,7 +160,7 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
     const ByteSpan payload = client.mailbox.get_payload();
     if (!accept_request(client, payload.size())) continue;
     client.mailbox.round_time = now;
-    client.writer->set_urgent(false);
+    client.writer->set_urgency(0);
     if (client.record_parts.empty()) {
       client.writer->append_record(payload);
     } else {
@@ -176,7 +176,7 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
   group.policy->select_critical_writers();
   group.acknowledgement_count = group.client.acknowledgement_count;
   for (RoundPolicy::Writer* writer : group.policy->get_urgent_writers()) {
-    if (auto& chain_writer = static_cast<Client*>(writer)->writer) chain_writer->set_urgent(true);
+    if (auto& chain_writer = static_cast<Client*>(writer)->writer) chain_writer->set_urgency(writer->urgency);
   }
 }
 

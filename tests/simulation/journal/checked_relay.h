@@ -35,7 +35,9 @@ class CheckedRelay final : RelayEnvironment {
   std::size_t get_session_count() const { return sessions_.size(); }
 
   double ahead_progress = 0;
+  bool grants_early_turns = true;
   std::size_t early_turn_count = 0;
+  std::function<void(double slack)> on_wakeup;
 
  private:
   struct Session {
@@ -94,7 +96,8 @@ class CheckedRelay final : RelayEnvironment {
     sessions_.at(index)->oracle.observe_batch(records);
   }
 
-  void wake_writer(MailboxIndex index, double /*slack*/) override {
+  void wake_writer(MailboxIndex index, double slack) override {
+    if (on_wakeup) on_wakeup(slack);
     const std::shared_ptr<Session>& session = sessions_.at(index);
     early_turn_count += session->mailbox.has_early_turn ? 1 : 0;
     schedule_turn(session);
@@ -112,7 +115,7 @@ class CheckedRelay final : RelayEnvironment {
                            });
   }
 
-  bool can_poll(MailboxIndex /*index*/) const override { return true; }
+  bool can_poll(MailboxIndex /*index*/) const override { return grants_early_turns; }
 
   double get_ahead_progress() const override { return ahead_progress; }
 
