@@ -56,7 +56,8 @@ std::vector<std::string> MachinePool::select_unused_machines(std::size_t waiting
     const auto entry = free_counts_.find(machine.name);
     const std::ptrdiff_t free_count = entry == free_counts_.end() ? 0 : entry->second;
     machine.is_spare = free_count <= 0;
-    machine.other_load = -static_cast<double>(free_count) * machine.core_count;  // The selection prefers the lowest.
+    // The selection prefers the lowest load. The first parts are the smaller ones, so they get the fastest machines.
+    machine.other_load = static_cast<double>(machine.probe_time - free_count * kSecond) * machine.core_count;
     capacity += std::max<std::ptrdiff_t>(free_count, 0);
   }
   const std::size_t share = capacity / std::min(waiting_count, part_count_ - taken_part_count_);
@@ -112,6 +113,7 @@ void MachinePool::update_machines(std::vector<MachineSpec> machines) {
   for (MachineSpec& machine : machines) {
     if (const auto known = std::ranges::find(machines_, machine.name, &MachineSpec::name); known != machines_.end()) {
       machine.core_count = known->core_count;
+      machine.probe_time = known->probe_time;
       machine.is_absent = known->is_absent;
     }
     if (!can_run_strategies(machine)) continue;
