@@ -30,7 +30,8 @@ LaunchMember::LaunchMember(EventLoop& loop, LaunchPlan& plan, MachineIndex machi
       placement_retry_timer_(loop, [this] { save_placement(peer_.get_configuration()); }) {
   peer_timer_.schedule_once(0);
   if (plan.setup.is_local) return;
-  monitor_ = get_platform().start_monitor(loop, [this] { return sum_cpu_time(ledger_.sum_counters()); });
+  monitor_ = get_platform().start_monitor(
+      loop, [this] { return sum_cpu_time(ledger_.sum_counters()) + handlers_.sum_other_work().cpu_time; });
   dependency_timer_.schedule_periodic(plan.setup.settings.dependency_check_interval);
 }
 
@@ -92,6 +93,7 @@ MachineProgress LaunchMember::collect_progress(Cursor& cursor) const {
 void LaunchMember::add_placed_work(PlacedWork& work) const {
   // The machine of a finished host is the first to which the controller moves the run's other sessions.
   constexpr double kFinishedNodeWeight = 0.5;
+  work.cpu_time += sum_cpu_time(ledger_.sum_counters());
   if (is_stopping_) return;
   for (const NodeProgress* node : ledger_.list_nodes()) {
     const NodeSpec& spec = peer_.get_configuration().get_spec(plan_.setup, node->health.index);

@@ -13,6 +13,7 @@ namespace lomond {
 struct PlacedWork {
   double planned_load = 0;
   std::size_t host_count = 0;
+  Duration cpu_time = 0;  // Also of those that have stopped.
 };
 
 class LaunchMember final : PeerEnvironment {

@@ -163,7 +163,7 @@ std::vector<LaunchSummary> LaunchServer::list_launches() const {
 
 void LaunchServer::check_launches() {
   std::erase_if(launches_, [](const auto& entry) { return entry.second.has_expired(); });
-  if (!extension_.has_tasks() && launches_.size() == 1) return;
+  if (!extension_.has_tasks()) return;
   for (auto& [run_id, launch] : launches_) launch.get_member().note_uncounted_work();
 }
 

@@ -35,7 +35,7 @@ class MachineMonitor {
   virtual ~MachineMonitor() = default;
 
   virtual const MachineLoad& get_load() const = 0;
-  // Call it while the machine does work for the run that is not in the run's counters.
+  // Call it while the machine does work for a run that is not in that run's counters.
   virtual void note_uncounted_work() = 0;
   virtual std::vector<StalledConnection> list_stalled_connections() = 0;
   // In bytes, with that of the process's descendants.

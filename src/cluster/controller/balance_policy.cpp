@@ -110,7 +110,8 @@ void BalancePolicy::balance_sessions(ConfigurationDraft& draft) {
       std::vector<SessionAssignment> sessions;
       for (; move != moves.end() && move->host == first.host && move->target == first.target; ++move) {
         sessions.push_back(move->session);
-        next_move_times_[move->session] = now + std::max(settings.move_interval, static_cast<Duration>(history_duration));
+        next_move_times_[move->session] =
+            now + std::max(settings.move_interval, static_cast<Duration>(history_duration));
       }
       std::ranges::sort(sessions);
       if (!start_move(draft, first.host, sessions, first.target)) return;

@@ -103,7 +103,9 @@ void LoadMeter::finish_period(Timestamp now) {
   const double punctual_share =
       static_cast<double>(std::exchange(punctual_sample_count_, 0)) / std::exchange(sample_count_, 0);
   load_.idle_share = std::max(0.0, idle_meter_.measure_idle_share(read_core_times(cores_)) - (1 - punctual_share));
-  if (!std::exchange(has_uncounted_work_, false)) load_.available_share = std::min(1.0, own_share + load_.idle_share);
+  // The CPU time falls when the agent forgets a run.
+  if (!std::exchange(has_uncounted_work_, false) && own_share >= 0)
+    load_.available_share = std::min(1.0, own_share + load_.idle_share);
   load_.probe_time = measure_probe_time();
   load_.available_memory_size = read_available_memory("/");
 }

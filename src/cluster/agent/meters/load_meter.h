@@ -15,11 +15,11 @@ std::uint64_t read_process_tree_memory(int pid);
 
 class LoadMeter {
  public:
-  // read_own_cpu_time returns the CPU time that the run's processes have used on this machine.
+  // read_own_cpu_time returns the CPU time that the processes of all runs have used on this machine.
   LoadMeter(EventLoop& loop, std::function<Duration()> read_own_cpu_time);
 
   const MachineLoad& get_load() const { return load_; }
-  // Call it while the machine does work for the run that read_own_cpu_time omits.
+  // Call it while the machine does work for a run that read_own_cpu_time omits.
   void note_uncounted_work() { has_uncounted_work_ = true; }
 
  private:

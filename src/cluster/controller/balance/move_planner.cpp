@@ -149,8 +149,9 @@ class MovePlanner {
     return best;
   }
 
-  // Adds further sessions of the same host to the last move, while its target still ends well before their machine. They
-  // share the successor, with its books and rounds, whose cost would exceed the gain of each of many small sessions.
+  // Adds further sessions of the same host to the last move, while its target still ends well before their machine.
+  // They share the successor, with its books and rounds, whose cost would exceed the gain of each of many small
+  // sessions.
   void extend_move(Plan& plan, const Neighbor& first, MachineIndex target) const {
     const ModeledMachine& source = plan.model.get_machine(first.machine);
     if (source.sessions.size() < settings_.min_sessions_for_shared_move) return;

@@ -60,7 +60,7 @@ struct BrokenLink {
 
 struct MachineLoad {
   double idle_share = 1;
-  double available_share = 1;     // Of its cores' time: what the run has used or could have used.
+  double available_share = 1;     // Of its cores' time: what all runs have used or could have used.
   Duration probe_time = 1;        // The CPU time of a fixed computation.
   double packet_rate = 0;         // Per second, to and from other machines. A large packet counts several times.
   std::uint64_t memory_size = 0;  // Of the machine or its cgroup; 0 if it is unknown.
