@@ -11,7 +11,6 @@ namespace {
 constexpr std::size_t kMaxPlanCount = 16;
 // Between two plans for one machine, so that the slowest machines do not take all of them.
 constexpr Duration kPlanInterval = 3 * kBalanceInterval;
-constexpr double kMinIdleShareBesideOtherRun = 0.5;
 
 }  // namespace
 
@@ -23,14 +22,11 @@ PlacementModel BalancePolicy::model_placement(const ConfigurationDraft& draft,
   for (MachineIndex machine = 0; machine < draft.machines.size(); ++machine) {
     const MachineHealth& health = draft.view.machines[machine].health;
     const MachineSpec& spec = draft.setup.machines[machine];
-    // The runs of a sweep start on separate machines.
-    const bool has_other_run =
-        health.session_loads.empty() && health.other_load > 0 && health.load.idle_share < kMinIdleShareBesideOtherRun;
-    machines.push_back(
-        {static_cast<double>(spec.core_count), latencies.at(machine), static_cast<double>(health.load.probe_time),
-         health.other_load, history_.get_background_work(machine), history_.get_busy_share(machine),
-         !spec.is_spare && !has_other_run && health.load.idle_share >= draft.setup.settings.min_target_idle_share,
-         std::move(peer_machines[machine])});
+    machines.push_back({static_cast<double>(spec.core_count), latencies.at(machine),
+                        static_cast<double>(health.load.probe_time), health.other_load,
+                        history_.get_background_work(machine), history_.get_busy_share(machine),
+                        !spec.is_spare && health.load.idle_share >= draft.setup.settings.min_target_idle_share,
+                        std::move(peer_machines[machine])});
   }
   std::map<SessionAssignment, MachineIndex> targets;
   for (const SessionMove& move : draft.moves) {
