@@ -52,15 +52,18 @@ MachinePool::MachinePool(std::vector<MachineSpec> machines, std::span<const Stra
 std::vector<std::string> MachinePool::select_unused_machines(std::size_t waiting_count) const {
   std::vector<MachineSpec> machines = machines_;
   std::size_t capacity = 0;
+  for (const auto& [name, free_count] : free_counts_) capacity += std::max<std::ptrdiff_t>(free_count, 0);
+  const std::size_t part_count = std::min(waiting_count, part_count_ - taken_part_count_);
+  const std::size_t share = capacity / part_count;
+  const bool is_smaller_part = capacity % part_count != 0;
   for (MachineSpec& machine : machines) {
     const auto entry = free_counts_.find(machine.name);
     const std::ptrdiff_t free_count = entry == free_counts_.end() ? 0 : entry->second;
     machine.is_spare = free_count <= 0;
-    // The selection prefers the lowest load. The first parts are the smaller ones, so they get the fastest machines.
-    machine.other_load = static_cast<double>(machine.probe_time - free_count * kSecond) * machine.core_count;
-    capacity += std::max<std::ptrdiff_t>(free_count, 0);
+    // The selection prefers the lowest load. The smaller parts get the fastest machines, and the others mix the rest.
+    const Duration rank = (is_smaller_part ? machine.probe_time : 0) - free_count * kSecond;
+    machine.other_load = static_cast<double>(rank) * machine.core_count;
   }
-  const std::size_t share = capacity / std::min(waiting_count, part_count_ - taken_part_count_);
   // Resumed runs may hold more than their shares.
   if (std::min(share, count_host_machines(machines)) < kMinMachinesPerRun) {
     for (MachineSpec& machine : machines) machine.is_spare = !free_counts_.contains(machine.name);

@@ -47,6 +47,14 @@ TEST(MachinePoolTest, PartsAreDisjointAndCoverThePresentHosts) {
     EXPECT_EQ(names.count(machine.name), machine.has_role(Role::kHost) && !machine.is_standby()) << machine.name;
 }
 
+TEST(MachinePoolTest, SmallerPartGetsTheFastestMachines) {
+  std::vector<MachineSpec> machines = make_machines(9);
+  for (std::size_t index = 0; index < machines.size(); ++index) machines[index].probe_time = 100 - static_cast<Duration>(index);
+  MachinePool pool(machines, {}, 2, 32);
+  EXPECT_EQ(pool.take_machines(2, {}), (std::vector<std::string>{"5", "6", "7", "8"}));
+  EXPECT_EQ(pool.take_machines(1, {}).size(), 5U);
+}
+
 TEST(MachinePoolTest, NextRunTakesTheReleasedMachines) {
   MachinePool pool(make_machines(8), {}, 4, 32);
   const std::vector<std::string> first = pool.take_machines(4, {});
