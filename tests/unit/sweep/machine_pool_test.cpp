@@ -49,7 +49,8 @@ TEST(MachinePoolTest, PartsAreDisjointAndCoverThePresentHosts) {
 
 TEST(MachinePoolTest, SmallerPartGetsTheFastestMachines) {
   std::vector<MachineSpec> machines = make_machines(9);
-  for (std::size_t index = 0; index < machines.size(); ++index) machines[index].probe_time = 100 - static_cast<Duration>(index);
+  for (std::size_t index = 0; index < machines.size(); ++index)
+    machines[index].probe_time = 100 - static_cast<Duration>(index);
   MachinePool pool(machines, {}, 2, 32);
   EXPECT_EQ(pool.take_machines(2, {}), (std::vector<std::string>{"5", "6", "7", "8"}));
   EXPECT_EQ(pool.take_machines(1, {}).size(), 5U);

@@ -10,6 +10,9 @@
 namespace lomond {
 namespace {
 
+// About those of one kLoadPeriod.
+constexpr int kDelaySampleCount = 16;
+
 double read_packet_count() {
   constexpr double kBytesPerPacketCost = 4096;  // Copying this much costs about as much as handling a packet.
   std::ifstream interfaces("/proc/net/dev");
@@ -83,7 +86,8 @@ LoadMeter::LoadMeter(EventLoop& loop, std::function<Duration()> read_own_cpu_tim
 void LoadMeter::take_sample() {
   const Timestamp now = get_monotonic_time();
   ++sample_count_;
-  total_sample_delay_ += now - sample_due_time_;
+  // A moving average shows an overload before the period ends.
+  load_.event_delay += (now - sample_due_time_ - load_.event_delay) / kDelaySampleCount;
   if (now - sample_due_time_ <= kMaxPunctualDelay) ++punctual_sample_count_;
   if (now - period_start_time_ >= kLoadPeriod) finish_period(now);
   const Duration interval =
@@ -99,7 +103,6 @@ void LoadMeter::finish_period(Timestamp now) {
   load_.packet_rate = (packet_count_ - previous_packet_count) * kSecond / elapsed;
   const Duration previous_cpu_time = std::exchange(own_cpu_time_, read_own_cpu_time_());
   const double own_share = static_cast<double>(own_cpu_time_ - previous_cpu_time) / (core_count_ * elapsed);
-  load_.event_delay = std::exchange(total_sample_delay_, 0) / sample_count_;
   const double punctual_share =
       static_cast<double>(std::exchange(punctual_sample_count_, 0)) / std::exchange(sample_count_, 0);
   load_.idle_share = std::max(0.0, idle_meter_.measure_idle_share(read_core_times(cores_)) - (1 - punctual_share));

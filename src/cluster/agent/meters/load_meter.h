@@ -37,7 +37,6 @@ class LoadMeter {
   Timestamp sample_due_time_ = period_start_time_;
   int sample_count_ = 0;
   int punctual_sample_count_ = 0;
-  Duration total_sample_delay_ = 0;
   bool has_uncounted_work_ = false;
   double packet_count_;  // At period_start_time_.
   Timer sample_timer_;
