@@ -24,7 +24,8 @@ Duration find_common_event_delay(const ClusterView& view, const ControlSettings&
 void OverloadPolicy::update_overload_factor(ConfigurationDraft& draft) {
   const ControlSettings& settings = draft.setup.settings;
   const Duration delay = find_common_event_delay(draft.view, settings);
-  int factor = 1;
+  int factor = settings.min_overload_factor;
+  draft.overload_factor = std::max(draft.overload_factor, factor);
   while (factor < settings.max_overload_factor && delay > factor * settings.max_normal_event_delay) factor *= 2;
   if (factor > draft.overload_factor) {
     draft.overload_factor = factor;

@@ -17,7 +17,8 @@
 namespace lomond {
 namespace {
 
-constexpr double kMinTargetIdleShareOfPart = 0.5;
+constexpr double kMinTargetIdleShareOfPart = 0.25;
+constexpr int kMinOverloadFactorOfPart = 4;
 
 void set_local_topology(ClusterLayout& layout, const RunSpec& spec, RunKind kind) {
   layout.topology = build_topology(layout.batch ? select_batch(spec, *layout.batch) : spec, kind);
@@ -89,6 +90,7 @@ ClusterLayout prepare_remote_layout(RunSpec& spec, RunKind kind, const Path& clu
   ControlSettings settings;
   if (!choice.start_names.empty()) {
     randomize_ties(cluster.machines);
+    settings.min_overload_factor = kMinOverloadFactorOfPart;
     settings.min_target_idle_share = kMinTargetIdleShareOfPart;
   }
   return {.cluster = std::move(cluster),

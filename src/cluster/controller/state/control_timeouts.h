@@ -54,6 +54,8 @@ struct ControlSettings {
   // "Many" is this count, and one in that many.
   std::size_t min_overloaded_machine_count = 8;
   std::size_t machines_per_overloaded_machine = 10;
+  // A run that saturates a part of a cluster raises the minimum, because a false exclusion costs it more than the wait.
+  int min_overload_factor = 1;
   int max_overload_factor = 8;
   // The factor is halved after it has been too high for this long.
   Duration overload_decay_interval = 20 * kSecond;
