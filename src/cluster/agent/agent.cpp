@@ -8,6 +8,7 @@
 #include "base/text/suggestion.h"
 #include "cluster/agent/launch_server.h"
 #include "cluster/agent/remote_task.h"
+#include "cluster/supervisor/control_intervals.h"
 #include "cluster/supervisor/supervisor.h"
 #include "telemetry/metric_set.h"
 #include "telemetry/metrics_server.h"
@@ -36,6 +37,7 @@ class Agent {
                  .on_close =
                      [this](ChannelId id) {
                        readers_.erase(id);
+                       waiting_tasks_.erase(id);
                        tasks_.erase(id);
                      },
                  .has_tasks = [this] { return !tasks_.empty(); }}),
@@ -59,7 +61,7 @@ class Agent {
     bool is_handled = true;
     std::visit(Overloaded{[&](const OpenRun& request) { open_run(id, request); },
                           [&](const MachineCommand& command) { readers_.at(id).supervisor->handle_command(command); },
-                          [&](const StartTask& task) { start_task(id, task); },
+                          [&](const StartTask& task) { queue_task(id, task); },
                           [&](const ReleaseRun& request) { release_run(id, request); },
                           [&](const DeleteRun& request) { delete_run(id, request); },
                           [&](const ListOutputFiles& request) {
@@ -75,9 +77,23 @@ class Agent {
     return is_handled;
   }
 
-  void start_task(ChannelId id, const StartTask& task) {
-    tasks_.try_emplace(id, loop_, task, get_run_directory(task.run_id),
-                       [this, id](const TaskResult& result) { send_reply(id, result); });
+  void queue_task(ChannelId id, const StartTask& task) {
+    waiting_tasks_.try_emplace(id, task);
+    if (!task_timer_.is_scheduled()) task_timer_.schedule_once(0);
+  }
+
+  // Each start blocks until the new process has had a core, so dozens in one pass would make this machine look silent.
+  void start_next_task() {
+    if (waiting_tasks_.empty()) return;
+    const auto entry = waiting_tasks_.extract(waiting_tasks_.begin());
+    const ChannelId id = entry.key();
+    try {
+      tasks_.try_emplace(id, loop_, entry.mapped(), get_run_directory(entry.mapped().run_id),
+                         [this, id](const TaskResult& result) { send_reply(id, result); });
+    } catch (const std::exception& error) {
+      send_reply(id, TaskResult{.error = error.what()});
+    }
+    task_timer_.schedule_once(kTaskStartInterval);
   }
 
   void open_run(ChannelId id, const OpenRun& request) {
@@ -133,7 +149,9 @@ class Agent {
   SecretKey secret_;
   LaunchServer server_;
   std::map<ChannelId, Reader> readers_;
+  std::map<ChannelId, StartTask> waiting_tasks_;
   std::map<ChannelId, TaskProcess> tasks_;
+  Timer task_timer_{loop_, [this] { start_next_task(); }};
   MetricsServer metrics_;
 };
 

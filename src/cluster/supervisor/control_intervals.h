@@ -25,6 +25,8 @@ constexpr Duration kMaxPunctualDelay = 5 * kMillisecond;
 // Several heartbeats must fit in the time after which a machine counts as silent.
 constexpr Duration kMaxMachineHeartbeatInterval = 500 * kMillisecond;
 
+// Between the starts of two tasks, during which an agent answers its other requests.
+constexpr Duration kTaskStartInterval = kMillisecond;
 // A task that is stopped at two successive checks is not merely paused by a profiler or a throttle.
 constexpr Duration kStoppedTaskCheckPeriod = 2 * kSecond;
 
