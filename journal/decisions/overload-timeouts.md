@@ -29,5 +29,5 @@ controller's and the voters' connections grow. The price is that an overloaded c
 
 ## Not built
 
-- The first reports with an event delay arrive 1.5 s after a machine has joined. A longer silence before that still excludes it.
+- A silence that precedes the first reports of an overload still excludes a machine.
 - Clusters of fewer than eight machines never raise the factor.
