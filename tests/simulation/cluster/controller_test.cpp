@@ -218,6 +218,16 @@ TEST(ControllerTest, WaitsLongerForAMachineOnlyWhileManyAreOverloaded) {
   EXPECT_EQ(pause_machine(kWorker + 2, 0, 65 * kSecond), Machines{kWorker + 2});
 }
 
+TEST(ControllerTest, KeepsTheMinimumOverloadFactorWithoutAnIncident) {
+  RunningLaunch launch(4);
+  launch.setup.settings.min_overload_factor = 4;
+  launch.run_for(60 * kSecond);
+  launch.machines[kWorker].paused_until = launch.now + 5 * kSecond;
+  launch.run_for(10 * kSecond);
+  EXPECT_EQ(launch.get_latest().overload_factor, 4);
+  EXPECT_TRUE(launch.get_latest().incidents.empty());
+}
+
 TEST(ControllerTest, ReplacesALostMachineDuringAnOverload) {
   RunningLaunch launch(12);
   for (SimulatedMachine& machine : launch.machines) machine.load.event_delay = kSecond;
