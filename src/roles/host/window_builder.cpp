@@ -73,19 +73,20 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
   void run_shard(std::size_t shard_index, SliceIndex first_slice) {
     const ThreadPoolScope thread_pool;
     const auto store = config_.context.get_directory().open_journal();
-    if (!has_ticks_) read_stream_positions(*store);
+    if (!has_ticks_) read_stream_positions(*store, first_slice);
     while (first_slice != kNoSlice) first_slice = build_slices(*store, shard_index, first_slice);
   }
 
   // After a restart or a move, the window's sessions first repeat what their streams, or those that they follow, hold.
-  void read_stream_positions(JournalStore& store) {
+  // Each stream takes about 20 round trips, so the search ends at one that has not passed first_slice.
+  void read_stream_positions(JournalStore& store, SliceIndex first_slice) {
     std::set<SessionAssignment> originals;
     for (const auto [path, strategy_index] : window_.get_sessions())
       originals.insert({get_original_path(path), strategy_index});
     CommittedPosition least{kNoSlice, kNever};
     for (const SessionAssignment session : originals) {
       const CommittedPosition position = read_committed_position(store, get_stream(spec_, session));
-      if (position.venue_slice == 0) return;
+      if (position.venue_slice <= first_slice) return;
       least = {std::min(least.venue_slice, position.venue_slice), std::min(least.feed_time, position.feed_time)};
     }
     if (originals.empty()) return;
