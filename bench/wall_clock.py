@@ -162,7 +162,6 @@ def measure_rate(arguments: argparse.Namespace, directory: Path) -> int:
     print("totals:", ", ".join(f"{name} {counters.get(name, 0):,}" for name in (
         "feed_events", "order_messages", "packets_sent", "packets_dropped", "gap_requests", "tcp_replays",
         "dependent_commits", "node_restarts", "worker_restarts", "checkpoints_restored")))
-    print(subprocess.check_output([PROGRAM, "profile", output_directory], text=True))
     print("CPU seconds:", format_counters(counters, "cpu_ms.", 1000))
     wrong_verdicts = find_wrong_verdicts(output_directory, strategies)
     print(f"rate {arguments.rate:,}, seed {arguments.seed}: {len(wrong_verdicts)} wrong verdicts", *wrong_verdicts[:5])

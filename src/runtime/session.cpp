@@ -1,5 +1,4 @@
 #include "runtime/session.h"
-#include "base/hop_trace.h"
 
 #include "base/counters.h"
 #include "base/hash.h"
@@ -381,7 +380,6 @@ void Session::finish_commit() {
   static Counter& commit_time = get_counter("commit_wait_ns");
   if (!setup_.wait_for_commits) return;
   sink_->wait_for_commit();
-  if (setup_.stream.find("live") != std::string::npos) trace_hop(13, get_monotonic_time() - commit_start_time_);
   queue_->prefetch_inputs();
   ++commit_count;
   commit_time += get_monotonic_time() - commit_start_time_;

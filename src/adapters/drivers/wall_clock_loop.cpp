@@ -1,5 +1,4 @@
 #include "adapters/drivers/wall_clock_loop.h"
-#include "base/hop_trace.h"
 
 #include <chrono>
 #include <thread>
@@ -33,7 +32,6 @@ void WallClockLoop::recover_entry(const SessionEntry& entry) {
 void WallClockLoop::drive_session() {
   clock_ = ticks_.wait_for_clock();
   if (is_bug_planted("lagging_host_clock")) clock_.epoch += 200 * kMillisecond;
-  trace_hop(7, clock_.origin, clock_.epoch);
   InputQueue& queue = session_->get_queue();
   // A predecessor may have delivered every stamped input, and released its ticks, without committing a frontier.
   while (session_->deliver_inputs(kNever)) {
@@ -44,10 +42,8 @@ void WallClockLoop::drive_session() {
   while (clock_.get_time() < last_stamp_.time) ticks_.poll_feed_end_time(clock_.get_wait(last_stamp_.time));
   for (;;) {
     if (log_.get_first_unanswered_order() != nullptr || next_report_time_ <= clock_.get_time()) {
-      trace_hop(8);
       begin_exchange(queue.get_time() + 1);
       complete_steps();
-      trace_hop(9);
     }
     const Timestamp received_end_time = std::max(last_stamp_.feed_end_time, ticks_.poll_feed_end_time(0));
     const bool has_event = skip_idle_ticks(feed, received_end_time);
@@ -58,7 +54,6 @@ void WallClockLoop::drive_session() {
     // Ticks without an event for this strategy need no stamp, but the end of the feed does.
     const bool has_feed_input = feed.get_next_time() < feed_end_time || feed_end_time == kNever;
     if ((has_feed_input && feed_end_time > last_stamp_.feed_end_time) || queue.get_timer_due_time() <= now) {
-      trace_hop(10, has_feed_input && feed_end_time > last_stamp_.feed_end_time ? feed.get_next_time() : 0, feed_end_time);
       session_->add_entry(last_stamp_ = {now, feed_end_time});
     }
     while (session_->deliver_inputs(kNever)) {
@@ -67,9 +62,7 @@ void WallClockLoop::drive_session() {
     if (queue.is_drained()) return;
     Timestamp due_time = std::min(next_report_time_, queue.get_timer_due_time());
     if (feed_end_time < received_end_time) due_time = std::min(due_time, feed.has_event() ? feed.get_next_time() : now);
-    trace_hop(11);
     ticks_.poll_feed_end_time(clock_.get_wait(due_time));
-    trace_hop(12);
   }
 }
 

@@ -1,5 +1,4 @@
 #include "feed/moldudp64/feed_client.h"
-#include "base/hop_trace.h"
 
 #include <sys/epoll.h>
 
@@ -9,7 +8,6 @@
 #include "feed/moldudp64/datagram_socket.h"
 #include "feed/moldudp64/feed_receiver.h"
 #include "feed/moldudp64/packet_fault_injector.h"
-#include "io/scheduler/task_table.h"
 #include "io/network/server_key.h"
 #include "io/network/wait_monitor.h"
 
@@ -144,7 +142,6 @@ FeedClient::FeedClient(JournalStore& store, FeedClientConfig config)
                            : std::make_shared<JournalChunkSource>(store, ReadMode::kFollow, config_.first_slice)),
       links_(config_.network.engine_count),
       receive_thread_([this] {
-        if (config_.network.pacing && get_experiment_value("FEED_STAGE", 0) != 0) join_service_stage(Stage::kVenue);
         while (!is_stopping_) loop_.run_once();
       }) {}
 
@@ -190,7 +187,6 @@ SliceChunks FeedClient::read_chunks(const ChunkSelection& selection) {
     if (link) link->start_requests();
   }
 
-  trace_hop(3, tick_due_time_);
   SliceChunks slice;
   std::vector<RecoveredGap> gaps;
   for (const SelectedChunkInfo& info : infos) {
@@ -209,7 +205,6 @@ SliceChunks FeedClient::read_chunks(const ChunkSelection& selection) {
   while (pacing && infos.empty() && pacing->get_tape_time() < tick_due_time_) {
     sleep_for(pacing->get_delay(tick_due_time_));
   }
-  trace_hop(4, tick_due_time_, manifest.info.end_time);
   return slice;
 }
 

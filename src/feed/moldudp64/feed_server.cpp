@@ -1,5 +1,4 @@
 #include "feed/moldudp64/feed_server.h"
-#include "base/hop_trace.h"
 
 #include <sys/epoll.h>
 
@@ -95,13 +94,9 @@ class FeedServer::Implementation final : PublisherOutput {
   }
 
   void send_packets() {
-    const Timestamp due_time = log_.get_next_due_time();
     advance_tape_time();
-    const bool is_traced = due_time != log_.get_next_due_time();
-    if (is_traced) trace_hop(1, due_time);
     const Timestamp deadline = publisher_.send_packets(get_monotonic_time());
     socket_.flush_packets();
-    if (is_traced) trace_hop(2, due_time);
     const Duration tick_delay =
         config_.network.pacing ? config_.network.pacing->get_delay(log_.get_next_due_time()) : kNever;
     send_timer_.schedule_once(std::max(kMinSendDelay, std::min(deadline - get_monotonic_time(), tick_delay)));
@@ -147,7 +142,6 @@ FeedServer::FeedServer(EventLoop& loop, FeedServerSockets sockets, FeedServerCon
 FeedServer::~FeedServer() = default;
 
 void FeedServer::publish_slice(const SliceManifest& manifest, std::shared_ptr<const ChunkArray> chunks) {
-  trace_hop(15);
   implementation_->modify_log().add_slice(manifest, std::move(chunks));
 }
 

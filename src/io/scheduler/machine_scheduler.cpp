@@ -1,5 +1,4 @@
 #include "io/scheduler/machine_scheduler.h"
-#include "base/hop_trace.h"
 
 #include <fmt/core.h>
 
@@ -38,7 +37,6 @@ class MachineScheduler {
   void update_schedule() {
     policy_.update_loads(measure_loads());
     table_.has_spare_session_cores = policy_.has_spare_cores(Stage::kSession);
-    trace_hop(14, policy_.get_cores(Stage::kCommit).size() * 100 + policy_.get_cores(Stage::kVenue).size(), policy_.get_cores(Stage::kSession).size() * 100 + policy_.get_cores(Stage::kBulk).size());
     update_pollers();
     for (const Stage stage : kServiceStages) pin_services(stage);
     confine_bulk_tasks();
@@ -126,8 +124,7 @@ class MachineScheduler {
     task.mean_load = update_mean(task.mean_load, load);
     task.mean_turn_rate =
         update_mean(task.mean_turn_rate, (turn_count - std::exchange(task.turn_count, turn_count)) / interval);
-    static const bool is_bulk = get_experiment_value("NO_DISPATCH", 0) != 0;
-    if (task.stage == Stage::kSession && (is_bulk || task.mean_load >= task.mean_turn_rate * kMaxMeanTurnDuration)) {
+    if (task.stage == Stage::kSession && task.mean_load >= task.mean_turn_rate * kMaxMeanTurnDuration) {
       task.stage = Stage::kBulk;
     }
     return load;
@@ -180,16 +177,13 @@ class MachineScheduler {
       if (has_own_cores && task.slot->core != kNoCore) {
         pinned_ids.insert(task.id);
       } else if (task.slot->core.exchange(kNoCore) != kNoCore || has_changed || !task.is_confined) {
-        static const bool is_free = get_experiment_value("NO_CONFINE", 0) != 0;
-        set_thread_cores(is_free && task.id == task.slot->owner_id ? cores_ : bulk_cores_, task.id);
+        set_thread_cores(bulk_cores_, task.id);
         if (is_service(task.stage)) set_thread_class(ThreadClass::kUrgent, task.id);
         task.is_confined = true;
       }
     }
     // A new thread has the cores of the one that started it, so this is repeated while any core is reserved.
     if (!has_changed && pollers_.empty()) return;
-    static const bool is_free = get_experiment_value("NO_CONFINE", 0) != 0;
-    if (is_free) return;
     for (const pid_t node_id : node_ids) confine_threads(node_id, pinned_ids);
   }
 
@@ -220,7 +214,7 @@ class MachineScheduler {
 }  // namespace
 
 std::jthread start_scheduler(TaskTable& table, CoreList cores, bool has_predictors) {
-  if (cores.size() < kMinScheduledCoreCount || get_experiment_value("NO_SCHEDULER", 0) != 0) return {};
+  if (cores.size() < kMinScheduledCoreCount) return {};
   return std::jthread([&table, cores = std::move(cores), has_predictors](const std::stop_token& stop_token) {
     sigset_t all_signals;
     sigfillset(&all_signals);

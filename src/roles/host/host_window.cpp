@@ -1,5 +1,4 @@
 #include "roles/host/host_window.h"
-#include "base/hop_trace.h"
 
 #include "adapters/ring/ring_source.h"
 
@@ -189,7 +188,7 @@ void HostWindow::end_throttling() {
 
 void HostWindow::throttle_slice() {
   const std::ptrdiff_t worker_count = std::ssize(context_.get_node().sessions);
-  const std::chrono::nanoseconds delay = get_experiment_value("THROTTLE", 1) * kThrottledTimePerMessage * context_.get_spec().cluster.slice_messages;
+  const std::chrono::nanoseconds delay = kThrottledTimePerMessage * context_.get_spec().cluster.slice_messages;
   get_slice_signal().count_change();
   std::unique_lock lock(mutex_);
   for (std::ptrdiff_t index = 0; index < worker_count && is_throttled_; ++index) {

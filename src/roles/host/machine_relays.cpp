@@ -1,5 +1,4 @@
 #include "roles/host/machine_relays.h"
-#include "base/hop_trace.h"
 
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -25,7 +24,7 @@ constexpr std::size_t kMaxTailSize = 16 << 20;
 std::size_t get_relay_count(const NodeContext& context) {
   static const std::size_t core_count = get_core_count();
   const bool has_wall_clock = context.get_spec().clock == ClockMode::kWall;
-  return std::max<std::size_t>(core_count / (has_wall_clock ? 32 / get_experiment_value("RELAYS", 2) : kCoresPerRelay), 1);
+  return std::max<std::size_t>(core_count / (has_wall_clock ? kCoresPerWallClockRelay : kCoresPerRelay), 1);
 }
 
 RelayConfig make_relay_config(const NodeContext& context) {

@@ -1,5 +1,4 @@
 #include "roles/host/window_builder.h"
-#include "base/hop_trace.h"
 
 #include <set>
 
@@ -73,7 +72,6 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
 
   void run_shard(std::size_t shard_index, SliceIndex first_slice) {
     const ThreadPoolScope thread_pool;
-    if (has_ticks_) config_.context.get_clock_policy().configure_feed_thread();
     const auto store = config_.context.get_directory().open_journal();
     if (!has_ticks_) read_stream_positions(*store, first_slice);
     while (first_slice != kNoSlice) first_slice = build_slices(*store, shard_index, first_slice);
@@ -145,13 +143,11 @@ class WindowBuilder : public std::enable_shared_from_this<WindowBuilder> {
       if (is_bug_planted("alter_live_books") && config_.context.get_node().path == SessionPath::kLive) {
         increase_bid_quantities(part->view);
       }
-      if (has_ticks_) trace_hop(5, part->view.info.end_time);
       std::optional<RingSlice> slice = assembler_.add_part(shard_index, *part);
       if (!slice) continue;
       if (exporter_ && !remaining_symbols_) exporter_->add_slice(*slice, *part);
       // No later slice completes without this shard, so slices are published in order.
       window_.publish_slice(std::move(*slice), part->manifest);
-      if (has_ticks_) trace_hop(6, part->view.info.end_time);
       config_.on_advance();
       if (window_.get_index() == kMainWindow) config_.feed.annotate_gaps(part->manifest);
       window_.throttle_slice();

@@ -1,6 +1,5 @@
 // A worker: one strategy on one path, or one check of such a session.
 #include <fcntl.h>
-#include "base/hop_trace.h"
 #include <sys/prctl.h>
 
 #include <thread>
@@ -82,7 +81,6 @@ class Worker {
     const HeapFill heap_fill(get_page().monitor, get_name(path_));
     prctl(PR_SET_NAME, fmt::format("lomond-{}", get_name(path_)).c_str());
     set_thread_class(setup.wait_for_commits ? ThreadClass::kStep : ThreadClass::kBulk);
-    if (launch_.has_ticks() && get_experiment_value("PREEMPT", 0) != 0) set_thread_class(ThreadClass::kUrgent);
     if (!launch_.has_dependent_steps()) vary_system_clock();
     if (path_ == SessionPath::kLive) {
       run_live_session(setup);

@@ -1,9 +1,6 @@
 #include "roles/node/clock_policy.h"
-#include "base/hop_trace.h"
 
 #include "io/scheduling.h"
-#include "io/scheduler/task_table.h"
-#include "roles/node/node_context.h"
 #include "roles/node/node_intervals.h"
 
 namespace lomond {
@@ -34,7 +31,7 @@ class WallClockPolicy final : public ClockPolicy {
     const TapeClock clock{.speed = wall_.speed};
     config.end_time = wall_.end_time;
     config.tick_duration = std::max<Duration>(1, clock.to_tape_duration(wall_.tick));
-    config.busy_tick_duration = clock.to_tape_duration(get_experiment_value("BUSY_US", 4000) * 1000);
+    config.busy_tick_duration = clock.to_tape_duration(kBusyTickDuration);
     config.tick_start_time = wall_.start_time;
   }
 
@@ -45,9 +42,7 @@ class WallClockPolicy final : public ClockPolicy {
   }
 
   // Strategies wait for each tick, so the thread keeps the class of its node.
-  void configure_feed_thread() const override {
-    if (get_experiment_value("FEED_STAGE", 0) != 0) join_service_stage(Stage::kVenue);
-  }
+  void configure_feed_thread() const override {}
 
   void stamp_arrivals(const TapeClock& clock, std::span<TimedOrder> orders, Timestamp& watermark) const override {
     watermark = std::max(watermark, clock.get_time());
