@@ -43,11 +43,6 @@ std::vector<MachineIndex> list_targets(const ConfigurationDraft& draft, NodeInde
   };
   if (!std::ranges::all_of(targets, lacks_memory)) std::erase_if(targets, lacks_memory);
   avoid_reserved_machines(draft, targets);
-  // A replay that moves must repeat the day.
-  const auto is_paced = [&](MachineIndex machine) { return draft.view.machines[machine].must_pace_books; };
-  if (role == Role::kHost && !has_dependent_steps(draft.get_spec(index).path) &&
-      !std::ranges::all_of(targets, is_paced))
-    std::erase_if(targets, is_paced);
   return targets;
 }
 

@@ -1,9 +1,6 @@
 #include "cluster/controller/recomputation.h"
 
 #include <map>
-#include <set>
-
-#include "cluster/controller/node_policy.h"
 
 namespace lomond {
 namespace {
@@ -44,11 +41,6 @@ void restart_coordinator(ConfigurationDraft& draft) {
 
 bool is_running(const ConfigurationDraft& draft, NodeIndex index) {
   return draft.get_health(index).state == NodeState::kReady && draft.view.is_responsive(draft.nodes[index].machine);
-}
-
-bool is_paced(const ConfigurationDraft& draft, NodeIndex host) {
-  return draft.nodes[host].machine != kNoMachine && is_running(draft, host) && !draft.get_health(host).is_done &&
-         draft.view.machines[draft.nodes[host].machine].must_pace_books;
 }
 
 void restart_writer(ConfigurationDraft& draft, NodeIndex index, MachineIndex default_machine, bool can_confirm) {
@@ -141,16 +133,12 @@ void restart_group_users(ConfigurationDraft& draft, std::uint32_t group_index, M
   std::erase_if(draft.session_rebuilds, [&](const SessionRebuild& rebuild) {
     return hosts.contains({rebuild.session.strategy_index, rebuild.session.path});
   });
-  std::set<NodeIndex> paced_hosts;
   for (const auto& [key, index] : hosts) {
     const auto [strategy_index, path] = key;
     const bool may_have_read = may_follow_group(draft, {path, strategy_index}, group_index);
-    if (may_have_read && is_paced(draft, index)) paced_hosts.insert(index);
     restart_writer(draft, index, lost_machine, has_survivor && !may_have_read);
     draft.session_rebuilds.push_back({{path, strategy_index}, draft.version});
   }
-  // Their replays repeat the day, for which those machines have no time to spare.
-  for (const NodeIndex index : paced_hosts) force_move(draft, index);
   draft.rebuilt_groups.push_back(group_index);
   draft.last_rebuild_version = draft.placement_version = draft.version;
   draft.add_incident(
