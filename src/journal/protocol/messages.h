@@ -96,7 +96,6 @@ struct SubscribeRequest {
 struct TransferRequest {
   std::string stream;
   StreamState log;
-  std::uint64_t block_count = 0;  // The preferred size of the reply.
 };
 
 using Request = std::variant<HelloRequest, FenceRequest, AdoptRequest, RoundRequest, QueryRequest, ReadRequest,

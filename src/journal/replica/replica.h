@@ -183,7 +183,7 @@ class Replica {
                                                       const RecordBatch& batch);
   bool has_both_reports() const;
   void request_transfers();
-  void request_transfer(Stream& stream, std::size_t block_count);
+  void request_transfer(Stream& stream);
   void restore_salvaged_updates();
   bool has_restorable_update(const Stream& stream) const;
   bool is_repair_pending(const Stream& stream) const;

@@ -9,10 +9,7 @@
 namespace lomond::journal {
 namespace {
 constexpr std::size_t kMaxTransfersPerPeer = 32;
-// A stream has one transfer at a time, so a recovery divides this many blocks among the streams that it still needs.
-constexpr std::size_t kRecoveryBlockCount = 256;
-constexpr std::size_t kMinTransferBlockCount = 8;
-constexpr std::size_t kMaxTransferBlockCount = 64;
+constexpr std::size_t kTransferSizeInBlocks = 8;
 // After this long without an answer, the other peer is asked too. A commit may be waiting for a serving replica, while
 // the transfers of a recovery wait for each other.
 constexpr std::uint64_t kTransferTimeoutTicks = 2;
@@ -257,24 +254,18 @@ void Replica::request_transfers() {
     const Stream& stream = streams_[index];
     return std::ranges::none_of(stream.peers, [&](const PeerStream& peer) { return can_copy_log(stream, peer.state); });
   });
-  const std::size_t incomplete_count = std::ranges::count_if(lagging_streams_, [this](std::size_t index) {
-    const Stream& stream = streams_[index];
-    const auto is_ahead = [&](const PeerStream& peer) { return peer.recovery_position > stream.state.get_position(); };
-    return !is_serving_ && std::ranges::any_of(stream.peers, is_ahead);
-  });
-  const std::size_t block_count = incomplete_count == 0 ? 0 : kRecoveryBlockCount / incomplete_count;
   // Round-robin, so that busy streams cannot starve the others.
   std::vector<std::size_t> indices(lagging_streams_.begin(), lagging_streams_.end());
   std::ranges::rotate(indices, std::ranges::upper_bound(indices, last_transfer_index_));
   for (const std::size_t index : indices) {
     Stream& stream = streams_[index];
     if (!stream.writer || stream.writer->first_dropped_index || tick_ >= stream.transfer_due_tick) {
-      request_transfer(stream, block_count);
+      request_transfer(stream);
     }
   }
 }
 
-void Replica::request_transfer(Stream& stream, std::size_t block_count) {
+void Replica::request_transfer(Stream& stream) {
   const std::uint64_t timeout_ticks = is_serving_ ? kTransferTimeoutTicks : kRecoveryTransferTimeoutTicks;
   const auto get_rank = [&](int index) {
     return std::pair(stream.peers[index].state.get_position(), kMaxTransfersPerPeer - peers_[index].transfer_count);
@@ -291,15 +282,15 @@ void Replica::request_transfer(Stream& stream, std::size_t block_count) {
   stream.peers[*source_index].transfer_tick = tick_;
   ++peers_[*source_index].transfer_count;
   last_transfer_index_ = stream.stored.index;
-  network_.send_to_peer(*source_index, TransferRequest{stream.stored.log.name, stream.state, block_count});
+  network_.send_to_peer(*source_index, TransferRequest{stream.stored.log.name, stream.state});
 }
 
 void Replica::handle_message(ConnectionId connection_id, const TransferRequest& request) {
   const Stream& stream = get_stream(request.stream);
   const StreamState& state = stream.state;
   const std::uint64_t first_index = std::min(get_common_length(state, request.log), state.record_count);
-  const std::size_t block_count = std::clamp(request.block_count, kMinTransferBlockCount, kMaxTransferBlockCount);
-  storage_.read_records(stream.stored, first_index, state.record_count, block_count * storage_.get_block_size(),
+  storage_.read_records(stream.stored, first_index, state.record_count,
+                        kTransferSizeInBlocks * storage_.get_block_size(),
                         [this, connection_id, name = request.stream, state](const RecordBatch& batch) {
                           network_.send_reply(connection_id, TransferReply{name, state, batch});
                         });

@@ -268,13 +268,6 @@ TEST(RoundsTest, RecoveryCopiesEachRecordOnceAndUsesBothPeers) {
   EXPECT_GE(low_count, record_count / 4);
 }
 
-TEST(RoundsTest, RecoveryOfAFewLongStreamsUsesLargeTransfers) {
-  BulkScenario scenario;
-  start_copy_from_slow_peers(scenario);
-  scenario.measure_wait([&] { return scenario.replicas[0].is_serving(); });
-  EXPECT_GT(scenario.replicas[1].max_transfer_size, 24 * scenario.replicas[1].limits.block_size);
-}
-
 TEST(RoundsTest, RecoveryLeavesAPeerWhoseDiskStalls) {
   BulkScenario scenario;
   start_copy_from_slow_peers(scenario);

@@ -130,7 +130,6 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
   FileLoss file_loss;
   std::size_t gossip_count = 0;
   std::uint64_t transferred_record_count = 0;  // Sent to its peers.
-  std::size_t max_transfer_size = 0;
 
  private:
   void handle_connect(int replica_index) override;
@@ -141,10 +140,8 @@ class ReplicaNode final : public Node, ReplicaNetwork, TaskRunner {
   void discard_memory() override;
   void send_reply(ConnectionId connection_id, const Reply& reply) override {
     gossip_count += std::holds_alternative<GossipReply>(reply) ? 1 : 0;
-    if (const auto* transfer = std::get_if<TransferReply>(&reply)) {
+    if (const auto* transfer = std::get_if<TransferReply>(&reply))
       transferred_record_count += transfer->batch.end_index - transfer->batch.first_index;
-      max_transfer_size = std::max(max_transfer_size, transfer->batch.records.size());
-    }
     send_to_client(connection_id, reply);
   }
   void send_to_peer(int peer_index, const Request& request) override { send_to_replica(peer_index, request); }
