@@ -81,6 +81,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A replica took a replica of another group for its peer](journal/replica-joined-another-group.md)
 - [A replica returned to a directory of a lost attempt](journal/replica-returned-to-lost-attempt.md)
 - [Restored replicas were still refused](journal/restored-replicas-still-refused.md)
+- [A halted session's export lacked messages that returned disks had](journal/returned-disks-were-not-read.md)
 - [A rewritten or moved cluster file hid a run's machines](journal/rewritten-cluster-file-hid-replicas.md)
 - [A stalled disk held a host that was unpacking a build](journal/stalled-disk-held-unpacking-host.md)
 - [A superseded replica overwrote its successor's files](journal/superseded-replica-overwrote-its-successor.md)

@@ -8,10 +8,12 @@
 #include "base/codec.h"
 #include "base/diagnostic.h"
 #include "cli/command.h"
+#include "cluster/controller/recomputation.h"
 #include "io/directory_guard.h"
 #include "journal/directory/collected_copy.h"
 #include "journal/directory/directory_store.h"
 #include "journal/storage/file_disk.h"
+#include "parity/source/session_scan.h"
 #include "parity/stored_run/run_reader.h"
 #include "run_store/remote_journal.h"
 #include "run_store/run_deletion.h"
@@ -146,6 +148,20 @@ std::map<std::string, std::string> collect_strategy_outputs(const RunArchive& ar
   return fetch_strategy_outputs(RemoteRun::from_record(record), archive.get_directory());
 }
 
+// The collected journal has only the halt of such a session, and `export` reads the rest from the machines.
+void check_no_commits_on_abandoned_disks(const Path& directory) {
+  const RunArchive archive(directory);
+  if (is_recomputable(archive.get_record())) return;
+  const RunReader run(archive);
+  for (const std::string& name : run.get_contents().strategy_names) {
+    if (!scan_session_stream(run, "live", name).may_lack_commits()) continue;
+    throw Error(
+        "nothing was deleted, because machines that were lost may have the only copies of the last commits of '{}'; "
+        "export that session while they run, and delete the run with `lomond runs --delete-older-than`",
+        name);
+  }
+}
+
 void delete_replicas(const RunArchive& archive) {
   const RemoteRun run = RemoteRun::from_record(archive.get_record());
   const auto failures = RemoteRunDeleter().delete_files(run);
@@ -184,6 +200,7 @@ ExitStatus collect_run(const Arguments& arguments) {
     print_diagnostic("warning: {}\n", message);
   }
   if (deletes_replicas) {
+    check_no_commits_on_abandoned_disks(directory);
     flush_run_files(archive);
     delete_replicas(archive);
   }

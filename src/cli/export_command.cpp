@@ -4,6 +4,7 @@
 #include "base/text/suggestion.h"
 #include "cli/run_argument.h"
 #include "parity/export/export.h"
+#include "run_store/abandoned_disks.h"
 
 namespace lomond {
 namespace {
@@ -15,6 +16,13 @@ Enum get_choice(const Arguments& arguments, const std::string& option, const std
   const auto name = std::ranges::find(names, value);
   if (name == names.end()) throw InputError("{} cannot be '{}'{}", option, value, suggest_or_list_names(value, names));
   return static_cast<Enum>(name - names.begin());
+}
+
+std::vector<std::shared_ptr<const RunReader>> open_abandoned_copies(const Path& location) {
+  std::vector<std::shared_ptr<const RunReader>> runs;
+  if (!std::filesystem::is_directory(location)) return runs;
+  for (const RunArchive& archive : open_abandoned_disks(location)) runs.push_back(std::make_shared<RunReader>(archive));
+  return runs;
 }
 
 ExitStatus run_export(const Arguments& arguments) {
@@ -32,6 +40,7 @@ ExitStatus run_export(const Arguments& arguments) {
   if (request.format == ExportFormat::kRaw && isatty(STDOUT_FILENO) != 0) {
     throw InputError("--format raw is binary; redirect it to a file or a pipe");
   }
+  request.abandoned_copies = std::async(std::launch::deferred, open_abandoned_copies, run->get_location().path);
   retain_freed_memory();
   export_stream(*run, request, STDOUT_FILENO);
   return ExitStatus::kSuccess;

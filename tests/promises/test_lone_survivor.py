@@ -1,7 +1,10 @@
 """Records that nothing can recompute, after two of their three machines are lost for good."""
 
+import time
+
 import pytest
-from harness import finish_program, generate_tape, read_status, read_verdicts, wait_for_progress, wait_until
+from harness import (export_stream, finish_program, generate_tape, read_status, read_verdicts, run_program,
+                     wait_for_progress, wait_until)
 from machine_network import start_on_machines
 from promises.test_replica_placement import buy_shares, count_exported_fills
 from served_venue import ServedVenue
@@ -70,7 +73,7 @@ def test_served_session_halts_if_its_gateway_is_lost_too(network):
                                for path in network.directory.glob("data*/run-*/logs/gateway-*.log")))
         table = venue.interrupt_venue().stdout.decode()
         assert "TRADER    incomplete" in table and "last commits may be missing" in table
-        assert count_exported_fills(venue.output_directory, expected_status=None) == 1
+        assert count_exported_fills(venue.output_directory, expected_status=3) == 1
 
 
 @pytest.mark.parametrize("loses_host", [False, True])
@@ -86,3 +89,30 @@ def test_wall_clock_run_gives_up_only_the_sessions_whose_writers_are_lost(networ
     assert sorted(pair[1] for pair in verdicts.values()) == ["identical", "incomplete" if loses_host else "identical"]
     assert sorted(pair[0] for pair in verdicts.values()) == ["environment",
                                                              "incomplete" if loses_host else "environment"]
+
+
+def test_commits_that_only_the_lost_disks_have_are_exported_and_kept(network):
+    network.start_machines(9, MACHINES)
+    tape = generate_tape(network.directory / "day.itch", 20_000, 2, duration="20s")
+    launcher, output_directory = start_on_machines(network, tape, WALL_CLOCK_SPEC)
+    wait_for_progress(output_directory, 0.15)
+    lost_numbers = [1, 2, find_machine_number(output_directory, "host-0")]
+    network.disconnect_machine(3)
+    time.sleep(0.5)
+    for number in lost_numbers:
+        network.power_off_machine(number)
+    network.connect_machine(3)
+    finish_program(launcher, 3)
+    [name] = [name for name, pair in read_verdicts(output_directory).items() if pair[1] == "incomplete"]
+
+    def export_inputs():
+        return export_stream(output_directory, "live", "inputs", name, "jsonl", expected_status=3)
+
+    survivor_inputs = export_inputs()
+    for number in lost_numbers:
+        network.start_machine(number)
+    all_inputs = export_inputs()
+    assert all_inputs.startswith(survivor_inputs) and all_inputs != survivor_inputs
+    result = run_program("collect", output_directory, "--delete-replicas", expected_status=3)
+    assert f"only copies of the last commits of '{name}'" in result.stderr
+    assert export_inputs() == all_inputs

@@ -178,3 +178,20 @@ def test_sessions_halt_if_only_their_lost_gateway_had_the_last_commits(network):
     violations, halted_names = check_schedule(
         network, lambda cluster: cluster.lose_two_replicas(random.Random(1), 0.4, True, "none"))
     assert violations == [] and halted_names
+
+
+def test_export_of_a_halted_session_has_the_messages_on_disks_that_return(network):
+    clusters = []
+
+    def inject_faults(cluster):
+        clusters.append(cluster)
+        cluster.lose_two_replicas(random.Random(1), lag_seconds=0.4, kills_gateway=True, second_fault="none")
+
+    violations, halted_names = check_schedule(network, inject_faults)
+    assert violations == [] and halted_names
+    [cluster] = clusters
+    for client in cluster.clients:
+        if client.username in halted_names:
+            export = export_stream(cluster.venue.output_directory, "live", "reports", client.username,
+                                   expected_status=3)
+            assert set(client.deliveries) <= set(enumerate(split_frames(export), 1))

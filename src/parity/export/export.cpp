@@ -103,6 +103,16 @@ bool is_notice(const SessionEvent& event) {
   return event.get_market_event() != nullptr && event.get_market_event()->type > MarketEventType::kOther;
 }
 
+bool is_prefix(const SessionScan& prefix, const SessionScan& session) {
+  const auto prefix_source = prefix.open_records();
+  const auto source = session.open_records();
+  while (const std::optional<ByteSpan> prefix_record = prefix_source->read_record()) {
+    const std::optional<ByteSpan> record = source->read_record();
+    if (!record || !std::ranges::equal(*record, *prefix_record)) return false;
+  }
+  return true;
+}
+
 // Writes one part of an export: the CSV header, the feed's events or one session.
 class Exporter {
  public:
@@ -136,9 +146,9 @@ class Exporter {
 
   // Returns why the session is incomplete, or an empty string.
   std::string export_strategy(const std::string& name) {
-    const SessionScan session = request_.stream == ExportStream::kInputs
-                                    ? scan_session(run_, request_.path, name)
-                                    : scan_session_stream(run_, request_.path, name);
+    const SessionScan session = scan_strategy(run_, name);
+    if (session.may_lack_commits())
+      return fmt::format("strategy '{}': {} {}", name, session.explain_incompleteness(), export_longest_copy(session));
     if (session.header) export_session(session);
     const bool is_complete = session.is_sealed || session.is_stopped();
     return is_complete ? "" : fmt::format("strategy '{}': {}", name, session.explain_incompleteness());
@@ -155,6 +165,23 @@ class Exporter {
   }
 
  private:
+  SessionScan scan_strategy(const RunReader& run, const std::string& name) const {
+    return request_.stream == ExportStream::kInputs ? scan_session(run, request_.path, name)
+                                                    : scan_session_stream(run, request_.path, name);
+  }
+
+  // Returns a sentence that says which copy it has written.
+  std::string export_longest_copy(const SessionScan& halted_session) {
+    std::optional<SessionScan> longest;
+    for (const auto& run : request_.abandoned_copies.get()) {
+      SessionScan copy = scan_strategy(*run, halted_session.strategy_name);
+      if (copy.header && !is_prefix(copy, longest ? *longest : halted_session)) longest = std::move(copy);
+    }
+    export_session(longest ? *longest : halted_session);
+    return longest ? "The export has the further commits of those machines' disks, instead of the halt."
+                   : "No disk that answers has further commits; start `lomond node` on any machine that was lost.";
+  }
+
   void read_client_tokens(const SessionScan& session) {
     client_tokens_.emplace(std::filesystem::temp_directory_path(), get_ouch_version(session.get_config()));
     const auto source = session.open_records();

@@ -72,6 +72,8 @@ struct SessionScan {
   const SessionConfig& get_config() const { return header->config; }
   std::string get_stream() const { return get_session_stream(path, strategy_name); }
   const Halt* get_halt() const { return end && end->halt ? &*end->halt : nullptr; }
+  // Whether it halted because disks that a rebuild has abandoned may have further commits.
+  bool may_lack_commits() const { return get_halt() != nullptr && get_halt()->reason == kLostRecordsReason; }
   // Whether the strategy received all inputs and on_stop.
   bool is_finished() const { return end && !end->halt; }
   bool is_resumed() const { return end && !end->restored_event_indices.empty(); }
