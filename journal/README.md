@@ -173,7 +173,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [promise-check-after-redesign](measurements/promise-check-after-redesign.md) | Do the promises hold with handovers, moving replicas and recomputation? | Recorded runs under combined faults | 5 defects, 4 of them after a rebuild |
 | [second-promise-check](measurements/second-promise-check.md) | Do they hold with the lone survivor, control relays and the packed feed? | Recorded runs, with the disks of all machines | 4 defects; all 7 planted bugs caught |
 | [third-promise-check](measurements/third-promise-check.md) | Do they hold with early turns, late commits and unseen rebuilds? | Held writes, and power losses of separate machines | No defect; 3 tests corrected |
-- [The promises, checked with partitions between separate machines](measurements/fourth-promise-check.md)
+| [fourth-promise-check](measurements/fourth-promise-check.md) | Do they hold when separate machines are partitioned, and does only `live` receive its defects? | Recorded strategies and outside clients | A wrong verdict from clock offsets; a halted session lacked its last messages |
 | [scale](measurements/scale.md) | What do small tests miss? | A stale journal reader | 12 of 102,400 seeds |
 | [intermittent-failures](measurements/intermittent-failures.md) | Are rare failures product faults? | Some; others are test races | 13 failures in 42,100 C++ runs, then 0 |
 | [two-cores](measurements/two-cores.md) | Do the tests pass on 2 cores? | Those of the release build do; the build, lint and sanitizers were not run | 79 minutes, as the sum of 10 shards |

@@ -9,6 +9,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -28,7 +29,7 @@ STOPPED_STATUS = 3
 MEMORY_LIMIT = 256 << 20  # A host that has little of it would not move.
 LOW_MEMORY_TEXT = "is low on memory"
 COUNTED_ANNOTATIONS = {"low_memory_moves": LOW_MEMORY_TEXT, "starts_from_copies": "from the copy",
-                       "rebuilds": "may have lost commits"}
+                       "rebuilds": "may have lost commits", "overloads": "machines are overloaded"}
 SLOW_DISK_SECONDS = 45  # Balancing needs several measurements of 5 s.
 
 
@@ -248,16 +249,24 @@ class ChangingRun(RecordedRun):
             time.sleep(self.generator.uniform(0, 0.8))
 
     def slow_down_host(self) -> None:
-        """The machine then runs a fifth of the time, and its sessions move or get a second instance."""
+        """The machine then runs a fifth of the time, and its sessions move."""
         for number in self._draw_machines(self._list_nodes("host"), 1):
-            for index in range(100):
-                pids = list_process_tree(self.network.agents[number].pid)
-                send_signal(pids, signal.SIGSTOP)
-                time.sleep(0.08)
-                send_signal(pids, signal.SIGCONT)
-                time.sleep(0.02)
-                if index % 40 == 39:
-                    self.check_disks()
+            self._throttle_machines([number], 100)
+
+    def overload_cluster(self) -> None:
+        """All machines run a fifth of the time, so the timeouts lengthen. Then the controller or a group is lost."""
+        self._throttle_machines(list(self.network.agents), 50)
+        self.generator.choice([self.lose_controller, self.lose_group, self.partition_cluster])()
+
+    def _throttle_machines(self, numbers: list[int], pause_count: int) -> None:
+        for index in range(pause_count):
+            pids = [pid for number in numbers for pid in list_process_tree(self.network.agents[number].pid)]
+            send_signal(pids, signal.SIGSTOP)
+            time.sleep(0.08)
+            send_signal(pids, signal.SIGCONT)
+            time.sleep(0.02)
+            if index % 40 == 39:
+                self.check_disks()
 
     def break_link(self) -> None:
         sender, receiver = self.generator.sample(sorted(self._members), 2)
@@ -265,6 +274,25 @@ class ChangingRun(RecordedRun):
         time.sleep(self.generator.uniform(1, 4))
         self.check_disks()
         self.network.repair_links(receiver)
+
+    def partition_cluster(self) -> None:
+        """The controller's side has at most half of the machines. One side, or both, lose the other's packets."""
+        numbers = sorted(self.network.agents)
+        minority = set(self.generator.sample(numbers, self.generator.randint(1, len(numbers) // 2 - 1)))
+        if controller := self.read_status().get("controller"):
+            minority.add(int(controller.removeprefix("machine")))
+        sides = [minority, set(numbers) - minority]
+        directions = self.generator.sample([sides, sides[::-1]], self.generator.randint(1, 2))
+        self._log_fault(f"senders and receivers {directions}")
+        for senders, receivers in directions:
+            for sender, receiver in product(senders, receivers):
+                self.network.break_link(sender, receiver)
+        for _ in range(2):
+            time.sleep(self.generator.uniform(1, 4))
+            self.check_disks()
+        for _, receivers in directions:
+            for receiver in receivers:
+                self.network.repair_links(receiver)
 
     def lose_power(self) -> None:
         self.power_off_cluster()
@@ -382,4 +410,5 @@ STEPS = {step.__name__: step for step in (
     ChangingRun.replace_machine, ChangingRun.lose_host, ChangingRun.lose_controller, ChangingRun.lose_group,
     ChangingRun.pause_replicas, ChangingRun.kill_processes, ChangingRun.slow_down_host, ChangingRun.break_link,
     ChangingRun.lose_power, ChangingRun.repeat_disk_checks, ChangingRun.hold_writes, ChangingRun.slow_down_disks,
-    ChangingRun.exhaust_memory, ChangingRun.lose_group_unseen, ChangingRun.resume_from_copies)}
+    ChangingRun.exhaust_memory, ChangingRun.lose_group_unseen, ChangingRun.resume_from_copies,
+    ChangingRun.partition_cluster, ChangingRun.overload_cluster)}
