@@ -53,7 +53,7 @@ The lost replicas went to the machine with the least planned load, so three mach
 | Sessions that restarted | 106, which stalled for 26 s (`live`) and 17 s (`sim`) in the median, and 61 s at most |
 | Other sessions | 1.3 s in the median, and 13 s at most |
 
-Why the copies took so long was not profiled. Most feed groups were copying while a quarter of the sessions restored their books from them.
+Most feed groups were copying while a quarter of the sessions restored their books from them. A [later profile](single-faults.md#where-a-copys-time-goes) found the new replica's core to be the limit.
 
 ## A third
 
@@ -113,7 +113,7 @@ Other jobs shared the cores, so the runs are in order of their time, which shows
 | That of `journal-0` is cut off; killed | 28.1; 30.2 | 2.0; 1.3 |
 | With twice the tape: none; the controller's is cut off; killed | | 1.3; 1.9; 2.0 |
 
-**So the bound of 1 s is not shown.** It held where the cores had room. On busy ones, gaps of 1 to 3 s occur with and without a fault, and a fault adds up to about 0.7 s to the longest.
+**So these runs do not show the bound of 1 s;** [unsaturated machines do](single-faults.md). It held where the cores had room. On busy ones, gaps of 1 to 3 s occur with and without a fault, and a fault adds up to about 0.7 s to the longest.
 
 ## Replacing every worker
 
@@ -126,7 +126,3 @@ cheaper catching up, at 2340dc85, the same night finished after 107 s. Its verdi
 ## Memory
 
 The workload of [one memory budget](../decisions/memory-budget.md#on-a-real-machine) ran again at 2340dc85 on a machine with 4 GB, in 155 s. Anonymous and shared memory peaked at 2,312 MiB, and at least 1,440 MiB stayed available.
-
-## The stall that one fault causes
-
-**The questions for 30 separate machines:** when no machine is saturated and every session is always busy, how long does each kind of fault stall sessions elsewhere, and where does the time of a replica's copy go?
