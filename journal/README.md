@@ -95,6 +95,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [machine-losses](measurements/machine-losses.md) | What do lost and replaced machines cost a full night? | A tenth costs 2% | 867 s; 885, 933 and 1,235 s with a tenth, a zone and a third lost |
 | [single-faults](measurements/single-faults.md) | How long does one fault stall other machines, what limits a copy, and what does a late loss cost? | Under 0.7 s on machines with room; the new replica's core; restarted replays | 23 of 24 faults; one of 1.5 s |
 | [changing-machines](decisions/changing-machines.md) | How do machines join and leave? | By new configurations; voters by joint consensus | |
+| [worker-resources](decisions/worker-resources.md) | Which processes and descriptors does a strategy need? | Its two audits share a process | 5 processes and 20 descriptors, from 6 and 36 |
 | [batches](decisions/batches.md) | How do 10,000 strategies fit one machine? | In successive launches | |
 | [sweeps](decisions/sweeps.md) | How do many days and seeds run? | As child runs; on a cluster all at once, each on a part | 0.47 of the time in turn; the target is a third |
 | [redirected-paths](decisions/redirected-paths.md) | What does a strategy read at an absolute path? | Its snapshot, through a seccomp listener | 2 us become 50 us for each lookup |
@@ -114,6 +115,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 |---|---|---|---|
 | [night-speed](measurements/night-speed.md) | What limits a night? | Dependent commits | 541-621 s at 56cc7ec |
 | [profile](decisions/profile.md) | How is a run's time measured? | Open intervals and histograms in shared counters | |
+| [night-shapes](measurements/night-shapes.md) | Which other shape of the night is worst? | All instruments, whose steps waited for the gateway | 113 to 28 us per step |
 | [four-cores](measurements/four-cores.md) | Did shorter rounds slow a machine with 4 cores? | No, although it makes 5% more rounds | 18.7 s against 19.3 at 704fc3c |
 | [night-profiles](measurements/night-profiles.md) | Where does the night's time go? | The profile after each large change | |
 | [one-machine-nights](measurements/one-machine-nights.md) | Where does a full night on 32 cores spend its time? | The profiles of its full nights | |

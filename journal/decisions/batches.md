@@ -47,7 +47,8 @@ Readers no longer look for `replay-live`, and do not scan a group that is still 
 Ten times the strategies take 9.7 to 9.8 times the CPU time in each round. Batches of 1,000 are no faster than those of 500 and cost 9% more, and those of 250 take a fifth longer.
 With 10,000, the report follows the last verdict by about 5 s, most of which the portfolio took in a run on a loaded machine.
 
-The script calls one of those 10,000 verdicts wrong, and two with seed 1. Each is a `clock_reader` that submits at most four orders on this short tape, and its defect starts with the fifth.
+The script then called one of those 10,000 verdicts wrong, and two with seed 1. Each is a `clock_reader` that submits at most four orders on this short tape, and its defect starts with the fifth.
+Since 4cb1dab2 it counts each path's exported orders, and still expects one exact pair of verdicts. It reported a planted `environment` for a clock reader with more orders.
 
 The report of 10,000 strategies has 124 MB. On a loaded machine, Chromium loads it in 2.4 s, selects a row in 0.1 s, searches in 0.3 s and sorts in 0.5 s, so the page was not changed.
 
@@ -57,4 +58,5 @@ The report of 10,000 strategies has 124 MB. On a loaded machine, Chromium loads 
 - Batches do not overlap, so a slow strategy delays the later ones, and cores idle at each batch's end.
 - The replicas restart with each batch and scan their segments, as does the launcher's reader.
 - Clusters have one batch, because their runs must continue without the launcher.
-- A strategy still has three or six processes, and a session six descriptors in its host.
+
+[worker-resources](worker-resources.md) later reduced a strategy's processes and descriptors.

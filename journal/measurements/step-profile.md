@@ -48,3 +48,35 @@ waited 64 and 109 us per exchange, against 116 and 151 in alternating runs. Pars
 
 A reply also left only after all requests of the loop's pass were matched. It now leaves at once, with the same system calls. **That was not timed.** A trace of the reference night had shown 5% of the critical `live` turns waiting for the gateway,
 for a median of 380 us. Serving the busiest sessions first is not built.
+
+## A third search, at c61c2e72
+
+**It found no large cost, and the target stays missed.** The table has shares of all samples without the pollers, in percent. It is `bench/night.py --scale 0.05 --seed 11 --no-kills` on 32 cores that other programs loaded too.
+
+| Process | Events | Reads of the book index | Building books | Polling, clocks and the return from a wait | Kernel | The rest | Sum |
+|---|---|---|---|---|---|---|---|
+| `live` | 3.5 | 1.0 | | 2.8 | 9.3 | 8.5 | 25.1 |
+| `sim` | 3.4 | 1.1 | | 2.4 | 3.3 | 6.9 | 17.1 |
+| Replicas and relays | | | | 0.4 | 6.7 | 6.9 | 14.0 |
+| Gateway | | 1.4 | 0.6 | | 5.3 | 3.6 | 11.0 |
+| The launcher, and the tape's generator | | 0.1 | 1.0 | | 1.6 | 7.2 | 9.9 |
+| Replays | 5.3 | | | 0.1 | 1.1 | 2.2 | 8.8 |
+| Engines and the sequencer | | | 1.6 | | 2.0 | 1.9 | 5.6 |
+| Hosts | 0.1 | | 1.5 | | 2.0 | 1.5 | 5.2 |
+| Audits | | 1.0 | | | 0.8 | 1.4 | 3.2 |
+| **All** | **12.4** | **4.7** | **4.8** | **5.9** | **32.1** | **40.2** | **100** |
+
+The target needs a third less. Free events, index reads and books together would save 22%, or 27% in a profile of c0a847bc on 8 quiet cores, and no function in a worker's *rest* has 0.5%. The processes that work for each dependent commit have 67%, so only fewer commits, which are [predictors](../decisions/predicted-orders.md), change the total much.
+
+A *night pair* is two nights of 100 strategies at scale 0.02 that run at the same time on the same 4 cores. Roles with equal code agreed within about 3%.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Link-time optimization of the whole program, without the files that have top-level assembly | Two night pairs: 88.8 and 93.1 CPU seconds against 89.7 and 94.9, or **1 to 2%**. Every edit would cost a link of 190 CPU seconds | No |
+| Letting sessions with slack run in groups, while their caches are warm | A bound from `adapters_steps`, in us per step by the workers that share the core: 7 to 9 for 1, 9 to 11 for 4, 11 to 14 for 10, 11 to 15 for 20, and 15 to 17 for 60. A night has about 20 in flight per core, and its rate of commits needs about 10 | Not built |
+| [One process for both audits](../decisions/worker-resources.md) | 1% | Yes |
+| [A local venue while the index exists](night-shapes.md) | One night pair: `live` workers 19.0 against 19.4, which is within the noise | Yes, for its latency |
+| A futex word that the worker can write | A wait on a read-only mapping first fails to pin the page for writing, which has 0.9% of the samples. It needs a page for each session that the scheduler maps too | Not built |
+| No `rep stos` for small structures; cached slice lookups, positions and latency histograms | They have 0.3, 0.5, 0.5 and 0.4% of the samples | Not built |
+
+**Wrong guess:** that link-time optimization gives 5%, as two of three pairs of `adapters_steps` had suggested. The modules of a step are single translation units already, and half of a night is the kernel and waiting for memory.

@@ -90,3 +90,14 @@ Reports are hashed without being encoded. Three alternating runs took **34.8, 33
 In the night itself on those 8 cores, the last verdict followed the last seal by 4.6 s. During the first second, two or three cores indexed the running replicas and verified the feed. That now starts when the feed is sealed, 13 s earlier there.
 
 **Not built:** scanning the streams while they grow. It moves about 110 CPU seconds into a night whose cores are busy, and adds the replicas' work of serving three streams for each strategy.
+
+## The scan of the running replicas
+
+In a profile of a twentieth at c61c2e72, the verdicts started 0.8 s after the last seal. Two or three threads meanwhile built and freed a map with every update of the replicas' logs, with two allocations each.
+The scanner now keeps the frames, and decodes a stream's updates when that stream is opened (22b5ef0d).
+
+From the last seal to the last verdict on 32 quiet cores, in the 15 alternating pairs of [night-shapes](night-shapes.md): 0.4 to 1.1 s with a mean of 0.69 at c61c2e72, and 0.4 to 0.9 s with a mean of 0.58 at d2abbd99.
+At scale 0.05 on 8 cores, c61c2e72 took 2.1, 2.0 and 2.1 s, alternating with 1.8, 1.7 and 1.7 s for c0a847bc. Those commits also differ in other changes.
+
+**That does not meet the 5 s for a full night**, which was not measured again. In `diff` of that twentieth, the three scans take 3.4 of 8 CPU seconds and grow with the day; books and second passes take the rest and do not.
+The scans have no function above 6%. Larger blocks for their queues and a flat map of the holdings gave 8.5, 8.1 and 9.3 user seconds against 8.6, 8.3 and 8.0, and were not kept. What remains is to scan while the sessions run.
