@@ -19,3 +19,7 @@ The cells are the critical records per 100 rounds that were late because of the 
 | 6; 4 | 23 | 17 | 9 |
 | 4; 4 | 12 | 4 | 2 |
 | 3; 3 | 56 | 6 | 3 |
+
+## Few cores
+
+Do these changes slow a machine with 8 or 2 cores, whose gateway has one thread?
