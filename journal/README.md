@@ -63,7 +63,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [local-rounds](decisions/local-rounds.md) | When does a round leave on one machine? | One is in flight, held for the critical sessions | Commit 870 to 610 us |
 | [urgent-turns](decisions/urgent-turns.md) | What shortens such a round? | Cores run their own sessions by urgency, and replicas share memory with the relay | Round 599 to 561 us; whole nights gain little |
 | [early-turns](decisions/early-turns.md) | What work can leave a round? | Critical sessions get their cores during the second flush, and other commits wait | 30 to 60 us per round; no gain in whole nights on a quiet host |
-| [critical-sessions](decisions/critical-sessions.md) | What does a hold wait for? | Gateways serve by deadline | 2 to 4 late records per 100 rounds instead of 31 |
+| [critical-sessions](decisions/critical-sessions.md) | What does a hold wait for? | Gateways serve by deadline, and the relay answers by urgency | 1 to 4 records per 100 rounds are late for the gateway instead of 12 to 31; no gain shown in whole runs |
 | [stream-extents](decisions/stream-extents.md) | How does a stream change its group? | A chain of extents, linked by their seals | |
 | [lost-replicas](decisions/lost-replicas.md) | What if two disks of a group are lost? | Rebuild it from what is left, and recompute | |
 | [commit-relay](decisions/commit-relay.md) | Connections per worker or host? | Per host. **Superseded** by [rounds](decisions/rounds.md) | 121 to 50 us of CPU per commit |

@@ -12,8 +12,9 @@
 
 namespace lomond {
 
-// The longest time for which later turns can overtake a waiting one.
-inline constexpr Duration kMaxTurnSlack = 10 * kMillisecond;
+// The longest time for which later turns can overtake a waiting one. Sessions that reach it are served in order of
+// arrival, so it must exceed the slack of the busiest ones on a saturated machine.
+inline constexpr Duration kMaxTurnSlack = 40 * kMillisecond;
 
 // Derives one session's deadlines from the mean interval between its exchanges.
 class ExchangePace {

@@ -26,7 +26,7 @@ TEST(TurnQueueTest, ASessionWithMoreStepsOvertakesTheBacklog) {
 }
 
 TEST(TurnQueueTest, ASeriesOfStepsAfterAWaitGetsNoEarlierDeadline) {
-  EXPECT_EQ(make_pace(100 * kMillisecond, 20, 500 * kMicrosecond).add_exchange(kEndTime), kEndTime + kMaxTurnSlack);
+  EXPECT_EQ(make_pace(100 * kMillisecond, 5, 500 * kMicrosecond).add_exchange(kEndTime), kEndTime + kMaxTurnSlack);
 }
 
 TEST(TurnQueueTest, NoTurnIsOvertakenAfterItsSlack) {
