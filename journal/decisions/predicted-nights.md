@@ -117,6 +117,43 @@ No variant gained more than the drift between runs, so the scheduler was not cha
 
 **Wrong guess:** that the pollers' cores are simply lost. Without them, the nondeterministic sessions' 7,000 steps take the whole run, and a quarter of the machine idles instead.
 
+### A wider window, and fewer reserved cores again
+
+A fifth of a night leaves less of the time to the start and the verdicts. These are `--scale 0.2 --seed 11 --no-kills`, in the order of the runs, on two 32-core VMs. The first run of each VM also paid for touching its memory.
+*Rare* means that a session with under 60 commits a second counts as bulk work, and *nice* that a predicted worker enters the bulk class. *Other* is the CPU time outside the nodes and workers: pollers, and about 50 s of the launcher.
+
+| Variant at ff41df3e | Last verdict, s | CPU seconds; other | Idle | Step of the busiest nondeterministic `live` session, ms |
+|---|---|---|---|---|
+| As it was, with a window of 6 slices | 52.1 | 1,115; 301 | 10% | 2.6 |
+| Rare and nice | 46.5 | 1,076; 193 | 10% | 1.7 |
+| No reserved cores, nice, and the other workers preempt | 47.2 | 1,051; 53 | 23% | 3.1 |
+| The same, with a lower threshold for trailing windows | 48.5 | 1,071; 56 | 23% | 3.1 |
+| That, with cores for the commit stage only | 45.7 | 1,095; 87 | 14% | 2.1 |
+| As it was | 46.0 | 1,033; 247 | 9% | 1.7 |
+| Rare and nice, no cores for the venue, and 16 gateway threads | 44.7 | 1,091; 104 | 11% | 2.0 |
+| The fourth row, with 16 slices | 48.5 | 1,069; 47 | 24% | 3.0 |
+| Rare and nice, with 16 slices | 43.8 | 1,046; 160 | 8% | 1.7 |
+| **As it was, with 16 slices** | 43.0 | 1,005; 178 | 7% | 1.7 |
+
+Relative to the CPU time of the roles that no variant touches, the window seemed to gain 4%, rare sessions 2%, and a venue without cores 4%. Commit ed91e99e built all three.
+
+| Variant at c9ded242 | Last verdict, s | CPU seconds; other | Idle | That step, ms |
+|---|---|---|---|---|
+| All three | 51.6 | 1,141; 162 | 17% | 3.1 |
+| None | 44.8 | 1,005; 248 | 8% | 1.9 |
+| All three, and nice | 45.8 | 1,046; 145 | 15% | 2.5 |
+| **Only the window** | 44.0 | 1,013; 212 | 8% | 1.9 |
+| All three | 43.4 | 1,037; 142 | 11% | 2.4 |
+| None | 45.3 | 1,002; 261 | 9% | 1.8 |
+
+The window gains 2 to 6%, in two runs against three, and stays: with predictors it has half as many slices as the machine has cores, from 6 to 16. Hosts keep it within their memory budget.
+The scheduler's two changes gained nothing beyond it, and were removed. Half of what the pollers gave up became idle time, and most of the rest went to the gateways and engines, whose threads then need a wake-up for each request.
+In the [full night](../measurements/predicted-night-profiles.md#32-cores), the indices then waited for their gateway for two thirds of the run.
+
+**Wrong guess:** that the nondeterministic sessions could trail, and finish quickly on an idle machine. At most one window split in any run, for a reason that was not found, and a commit without reserved cores took 2.8 ms even with a quarter of the machine idle.
+
+**Rejected by a profile:** passing a predictor's outputs to its worker without encoding them twice. That is under 1% of the samples. The predictors have 12%, nearly all for delivering events and matching.
+
 ## A halt inside a prediction
 
 `live` sends its real orders when a prediction ends, so a session that halts earlier has sent only the predicted copies. Each copy is the order's OUCH message with its arrival time, sent on the session's own connection and matched by the gateway before
@@ -127,7 +164,7 @@ in flight. The summary and the four exports of each path equal those of a defaul
 
 - A verdict starts after its strategy's last seal, and scans an index's three streams on one core.
 - The profile counts a worker's wait for its predictor as one for the feed, even while the predictor computes.
-- An offloaded machine keeps its engine and its replicas, and the peers of its journal group keep their sessions.
-- No machine is offloaded in the second half of its day, which is when a late starter falls behind.
-- Predicted sessions share the gateway's threads and the rounds with the sessions that set the pace. With their own, far fewer cores would have to be reserved.
+- A CPU-bound machine keeps its engine, its replicas and its replays, and so the books of its departed `sim` sessions.
+- The sequencer alone validates and compresses the tape; see [its decision](sequencer-and-wide-strategies.md).
+- Predicted sessions share the gateway's threads and the rounds with the sessions that set the pace. With their own, far fewer cores would have to be reserved. A gateway would have to move a connection between threads when its prediction fails.
 - A session still waits for two commits, and on `live` for two exchanges, in each slice.

@@ -64,3 +64,26 @@ The build was 705cb8f4, on a Zen 3 VM with the tape in memory. The hashes of all
 
 **What stands in the way.** 200 s would need 85% of the cores for work, and the run gets 66%. The spare cores of the reserved stages keep a nondeterministic `live` step at 1.9 ms. [Every variant with fewer](../decisions/predicted-nights.md#reserved-cores)
 lengthened that step, and then idled as much. The rest must come from CPU time, in a flat profile.
+
+### With a window of 16 slices
+
+The build was c9ded242, on another VM. It had the two [changes of the scheduler](../decisions/predicted-nights.md#a-wider-window-and-fewer-reserved-cores-again) that were then removed. The hashes of all exports equal those of a default run.
+
+| | |
+|---|---|
+| Command to last verdict; limit | **231 s**, which misses the target of 200; 163 s for 5,220 CPU seconds |
+| Start-up; tape | 1.2 s; 223 s, because the window paces it |
+| Half, 90% and the last session | `sim` 222 s for all. `live` 224.5 s for all. Replays 225 s for all. Verdicts 228, 229 and 231 s |
+| Cores until 90% | Computing 83%, sending 3.9%, disk 0.2%, waiting 13%, none stolen. 990 s were the pollers' and the launcher's |
+| Commits: count; p50, p99 and mean | 2.2 M; 1.1, 16 and 2.2 ms |
+| Why the last were last | The indices' `live` sessions waited 154 and 141 s for their gateway, and only 15 and 29 s for the feed. The busiest nondeterministic one waited 2.0 ms of each step's 2.6 for it |
+| The killed host | Its sessions stalled for 5.3 s |
+| CPU seconds | `sim` workers with predictors 1,080, `live` ones 840, replays and audits 1,130, hosts 680, replicas 530, engines 430, gateways 370, the sequencer 170 |
+| Peak memory | The launcher 1.3 GiB, the gateway 1.8, and the three hosts 2.5, 1.9 and 3.5 |
+
+| Of the 231 s | Seconds |
+|---|---|
+| The nodes' and workers' CPU time on 32 cores | 163 |
+| Pollers, and the launcher's portfolio | 31 |
+| Idle cores, with the start and the kills' stalls | 31 |
+| Verdicts after the last seal | 6 |

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <map>
 #include <numeric>
-#include <utility>
 
 namespace lomond {
 namespace {
@@ -39,10 +38,6 @@ CorePolicy::CorePolicy(CoreList cores) : core_count_(cores.size()), disk_core_(c
 void CorePolicy::update_loads(const MachineLoads& loads) {
   StageArray<double> demands = loads.stages;
   demands[Stage::kBulk] += std::max(loads.foreign, 0.0);  // It includes predictors, and runs on the same cores.
-  // The venue then mostly matches predictions, for which no step waits. See journal/decisions/predicted-nights.md.
-  mean_predicted_load_ = update_mean(mean_predicted_load_, loads.predicted);
-  if (mean_predicted_load_ > mean_loads_[Stage::kSession])
-    demands[Stage::kBulk] += std::exchange(demands[Stage::kVenue], 0);
   std::ranges::transform(mean_loads_, demands, mean_loads_.begin(), update_mean);
   mean_excess_load_ = update_mean(mean_excess_load_, loads.foreign - loads.idle);
   // The kernel keeps foreign work off the reserved cores only while others are idle.

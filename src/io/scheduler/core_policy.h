@@ -15,7 +15,6 @@ struct MachineLoads {
   StageArray<std::size_t> task_counts{};
   double foreign = 0;  // Of processes that the scheduler does not know.
   double idle = 0;
-  double predicted = 0;  // The part of Stage::kBulk that is of sessions which follow predictions.
 };
 
 // Each measurement counts twice as much as the one before it.
@@ -44,7 +43,6 @@ class CorePolicy {
   int disk_core_;
   StageArray<CoreList> cores_;
   StageArray<double> mean_loads_{};
-  double mean_predicted_load_ = 0;
   double bulk_saturation_ = 0;   // The share of the recent intervals in which no core of Stage::kBulk was idle.
   double mean_excess_load_ = 0;  // The foreign load that the idle cores could not take.
 };

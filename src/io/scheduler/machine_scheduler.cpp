@@ -20,19 +20,12 @@
 namespace lomond {
 namespace {
 
-// A predicted session commits twice in each slice, and any other whenever its last commit has returned.
-constexpr Duration kMinPredictedTurnInterval = 16 * kMillisecond;
-
 bool is_service(Stage stage) { return std::ranges::count(kServiceStages, stage) > 0; }
 
 class MachineScheduler {
  public:
-  MachineScheduler(TaskTable& table, const CoreList& cores, bool has_predictors)
-      : cores_(cores),
-        has_predictors_(has_predictors),
-        table_(table),
-        policy_(cores),
-        bulk_cores_(policy_.get_cores(Stage::kBulk)) {}
+  MachineScheduler(TaskTable& table, const CoreList& cores)
+      : cores_(cores), table_(table), policy_(cores), bulk_cores_(policy_.get_cores(Stage::kBulk)) {}
 
   void update_schedule() {
     policy_.update_loads(measure_loads());
@@ -68,11 +61,6 @@ class MachineScheduler {
     free_orphaned_slots();
     for (Task& task : tasks_) {
       const double load = measure_task(task, interval);
-      if (has_predictors_ && task.slot->stage == Stage::kSession &&
-          task.mean_turn_rate * kMinPredictedTurnInterval < 1) {
-        task.stage = Stage::kBulk;
-        loads.predicted += load;
-      }
       loads.stages[task.stage] += load;
       loads.task_counts[task.stage] += load > 0 ? 1 : 0;
       // A service thread's time is also in that of its node.
@@ -199,7 +187,6 @@ class MachineScheduler {
   using Pollers = std::map<std::pair<int, Stage>, std::jthread>;
 
   const CoreList cores_;
-  const bool has_predictors_;
   TaskTable& table_;
   CorePolicy policy_;
   CoreList bulk_cores_;
@@ -213,14 +200,14 @@ class MachineScheduler {
 
 }  // namespace
 
-std::jthread start_scheduler(TaskTable& table, CoreList cores, bool has_predictors) {
+std::jthread start_scheduler(TaskTable& table, CoreList cores) {
   if (cores.size() < kMinScheduledCoreCount) return {};
-  return std::jthread([&table, cores = std::move(cores), has_predictors](const std::stop_token& stop_token) {
+  return std::jthread([&table, cores = std::move(cores)](const std::stop_token& stop_token) {
     sigset_t all_signals;
     sigfillset(&all_signals);
     pthread_sigmask(SIG_SETMASK, &all_signals, nullptr);
     pthread_setname_np(pthread_self(), "lomond-schedule");
-    MachineScheduler scheduler(table, cores, has_predictors);
+    MachineScheduler scheduler(table, cores);
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any condition;

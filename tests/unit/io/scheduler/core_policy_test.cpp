@@ -36,7 +36,6 @@ struct SimulatedMachine {
     MachineLoads loads{.foreign = std::max(served_share, 0.5) * foreign_demand,
                        .idle = count_cores(Stage::kBulk) - served_share * shared_demand};
     loads.task_counts.fill(100);
-    loads.predicted = predicted_demand;
     loads.stages[Stage::kBulk] = served_share * demands[Stage::kBulk];
     for (const Stage stage : kStepStages) {
       loads.stages[stage] =
@@ -55,7 +54,6 @@ struct SimulatedMachine {
   CorePolicy policy;
   StageArray<double> demands{};
   double foreign_demand = 0;
-  double predicted_demand = 0;  // Part of that of Stage::kBulk.
 };
 
 TEST(CorePolicyTest, MeetsChangingDemandsOnAnyCoreCountAndThenMovesNoCore) {
@@ -100,20 +98,6 @@ TEST(CorePolicyTest, SaturatedStageTakesTheOnlyCoreOfALightStage) {
     machine.run_intervals(1);
     ASSERT_EQ(machine.measure_loads().stages, machine.demands);
   }
-}
-
-TEST(CorePolicyTest, VenueHasNoCoreWhilePredictedSessionsOutweighTheOthers) {
-  SimulatedMachine machine(32);
-  machine.demands = {{2, 2, 0.2, 15}};
-  machine.predicted_demand = 6;
-  machine.run_intervals(20);
-  EXPECT_EQ(machine.count_cores(Stage::kVenue), 0);
-  EXPECT_GT(machine.count_cores(Stage::kCommit), 2);
-  EXPECT_EQ(machine.count_cores(Stage::kSession), 1);
-  machine.demands[Stage::kSession] = 4;
-  machine.predicted_demand = 2;
-  machine.run_intervals(20);
-  EXPECT_GT(machine.count_cores(Stage::kVenue), 2);
 }
 
 TEST(CorePolicyTest, ReleasesAllCoresWhenIdleOrWhenOtherProgramsNeedThem) {
