@@ -46,6 +46,21 @@ Gathering the light sessions on about 20 hosts during the run was not built eith
 
 The placement saves 15 to 19% of the bytes and 3 to 8% of the CPU time. The targets save another 10% of the rounds where machines are to spare, and nothing that these runs can show on the denser cluster. Neither changes the duration.
 
+## Built and removed
+
+The same machines ran these later, each row with the changes above it. Their speed drifted by a tenth, so the CPU time is relative to that of the workers, which do the same work in every run.
+
+| Change | 60 machines: last verdict, s | Log writes per round | Nodes' CPU time | 43 machines: last verdict, s | Log writes per round | Nodes' CPU time |
+|---|---|---|---|---|---|---|
+| None | 95.6, 97.6, 105.4 | 2.31, 2.25, 2.28 | 5.43, 5.33, 5.45 | 122.4, 103.9 | 2.24, 2.21 | 4.50, 4.46 |
+| A round that is ahead wakes its local replica only after the peer has answered, so that another machine's round may flush it first (81b86bf1) | 94.8, 95.9, 102.5 | 2.16, 2.13, 2.14 | 5.25, 5.24, 5.35 | 114.7, 108.5, 110.8 | 2.01, 2.04, 2.02 | 4.37, 4.45, 4.38 |
+| A record that is ahead waits for any round in flight (2f77132e) | 97.7, 91.5, 95.7 | 2.12, 2.17, 2.12 | 5.30, 5.24, 5.24 | 115.2, 111.4, 110.3 | 1.99, 2.10, 2.06 | 4.37, 4.37, 4.41 |
+| An evicted `sim` session takes along a `replay` host that has no other strategy (e8a4826c) | 100.4, 89.6, 96.9 | 2.12, 2.18, 2.12 | 5.26, 5.36, 5.30 | 127.3, 105.5 | 1.96, 2.17 | 4.44, 4.52 |
+
+All three were removed in ebd20f6a. The first saves 6 to 9% of the log writes, but only 2% of the nodes' CPU time and about 1% of the machines', and adds a state in which a commit waits for a wake-up. The second changed neither rounds nor time, and the third no bytes.
+
+**Wrong guess:** that half of the local flushes would find another machine's round. A sixth to a fifth did.
+
 ## Not built
 
 - A run of at most 32 strategies keeps its paths apart if it has the machines, because it would gain little and wait for the first handovers.
