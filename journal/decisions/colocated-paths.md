@@ -46,6 +46,13 @@ Gathering the light sessions on about 20 hosts during the run was not built eith
 
 The placement saves 15 to 19% of the bytes and 3 to 8% of the CPU time. The targets save another 10% of the rounds where machines are to spare, and nothing that these runs can show on the denser cluster. Neither changes the duration.
 
+Two other shapes could have suffered: one whose wide strategies are bound by the CPU, and one whose load moves. They ran on the 43 machines, without and with both changes.
+
+| Night | Last verdict, s: before; after | GB sent | Nodes' CPU seconds |
+|---|---|---|---|
+| `--shape baskets --scale 0.12 --seed 8503` | 69.9, 65.0, 64.9; 63.5, 64.0, 61.3 | 11.2, 11.2, 10.9; 8.8, 9.7, 9.6 | 624, 602, 590; 560, 579, 571 |
+| `--shape news --scale 0.06 --seed 8502` | 100.8, 96.8, 87.3; 89.9, 97.8, 92.7 | 8.5, 8.4, 8.3; 6.4, 6.5, 6.5 | 1,051, 1,108, 1,015; 980, 1,002, 966 |
+
 ## Built and removed
 
 The same machines ran these later, each row with the changes above it. Their speed drifted by a tenth, so the CPU time is relative to that of the workers, which do the same work in every run.

@@ -120,7 +120,7 @@ A full night on 249 machines, with the changes up to the `sim` host's wait and 5
 | Finding | Response |
 |---|---|
 | Live hosts received 334 M packets, where the subscriptions fill about 300 M. A source kept the instruments of sessions that had left | It drops them at the next slice. That has tests, and its gain is not measured |
-| `live` sessions waited 6,200 s for gateways instead of 800, and their longest stall was 12 s. The busiest waited 4 s | None. The likely cause is that a light session's host is now faster than its gateway's copy, so that the wait for books has only moved |
+| `live` sessions waited 6,200 s for gateways instead of 800, and their longest stall was 12 s. The busiest waited 4 s | None. A light session's host is now faster than its gateway's copy, so the wait for books [has only moved](../measurements/night-profiles.md#the-waits-for-gateways) |
 
 ## The sequencer
 

@@ -228,3 +228,7 @@ and a round costs its relay 100 us in three or four wake-ups. The agents' early 
 | Both waits of all of those | 10,930 | 6,520 |
 
 The sessions that the night waits for lose about 1 s for each handover, and nothing else. So nothing was changed. A request whose slice the copy has not built yet first goes to its engine, which does not hold it. Those were 860,000 requests, or 1% of the packets.
+
+## The full night with colocated paths
+
+**The questions:** does a full night on 131 machines send at most 217 GB once [a strategy's paths share a machine](../decisions/colocated-paths.md), and is it as fast as before? What does it cost on 249?
