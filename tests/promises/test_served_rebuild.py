@@ -25,7 +25,7 @@ machine = [{ name = "machine[1-3]", address = "192.0.2.[1-3]", roles = ["journal
            { name = "machine[7-12]", address = "192.0.2.[7-12]", roles = ["journal"], spare = true }]
 """
 USERNAMES = "ABCD"
-SPEC = 'failure_timeout = "2s"\nengines = 1\ngateways = 2\njournal_groups = 1\n' + "".join(
+SPEC = 'failure_timeout = "2s"\nengines = 1\ngateways = 2\n' + "".join(
     f'[[session]]\nusername = "{name}"\n' for name in USERNAMES)
 SECOND_FAULTS = ["none", "kill_gateway", "pause_gateway", "kill_survivor", "lose_survivor", "kill_new_replica",
                  "return_machines", "lose_power"]
@@ -95,7 +95,7 @@ class ServedCluster:
         self.wait_for_messages()
         self.wait_while_serving(lambda: all(node["state"] == "running" for node in self.list_replicas()))
         survivor, *lost = generator.sample([int(node["machine"].removeprefix("machine"))
-                                            for node in self.list_replicas()], 3)
+                                            for node in self.list_replicas()[:3]], 3)
         self.network.disconnect_machine(survivor)
         time.sleep(lag_seconds)
         lose_machine = generator.choice([self.network.disconnect_machine, self.network.power_off_machine])
@@ -148,10 +148,11 @@ class ServedCluster:
         return violations, list(halts)
 
 
-def check_schedule(network, inject_faults):
+def check_schedule(network, inject_faults, group_count=1):
     network.start_machines(len(MACHINE_NUMBERS), MACHINES)
     with ThreadPoolExecutor(len(USERNAMES)) as executor, MovingVenue(
-            network.directory, SPEC, arguments=["--cluster", network.cluster_file]) as venue:
+            network.directory, f"journal_groups = {group_count}\n{SPEC}",
+            arguments=["--cluster", network.cluster_file]) as venue:
         cluster = ServedCluster(network, venue, executor)
         try:
             inject_faults(cluster)
@@ -180,14 +181,16 @@ def test_sessions_halt_if_only_their_lost_gateway_had_the_last_commits(network):
     assert violations == [] and halted_names
 
 
-def test_export_of_a_halted_session_has_the_messages_on_disks_that_return(network):
+# The abandoned disks of another group lead to the session's halted copy.
+@pytest.mark.parametrize("group_count", [1, 2])
+def test_export_of_a_halted_session_has_the_messages_on_disks_that_return(network, group_count):
     clusters = []
 
     def inject_faults(cluster):
         clusters.append(cluster)
         cluster.lose_two_replicas(random.Random(1), lag_seconds=0.4, kills_gateway=True, second_fault="none")
 
-    violations, halted_names = check_schedule(network, inject_faults)
+    violations, halted_names = check_schedule(network, inject_faults, group_count)
     assert violations == [] and halted_names
     [cluster] = clusters
     for client in cluster.clients:

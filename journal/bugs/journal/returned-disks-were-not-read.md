@@ -17,5 +17,6 @@ The two disks had returned 2 s after the rebuild, with all of them.
 That is safe, because nothing but the halt follows the survivor's records of a session that cannot be recomputed.
 
 **Tests.** `test_export_of_a_halted_session_has_the_messages_on_disks_that_return` compares the export with what clients received, and failed before. `test_commits_that_only_the_lost_disks_have_are_exported_and_kept` covers the wall clock and `collect`.
+The first version compared a copy only with the longest so far, so a second group's abandoned disks, which give the halted stream, displaced it. A review found that, and the first test now also has two groups.
 
 **Not built.** The summary, `diff` and bundles end at the halt. One returned disk is not read, although its commit marks would prove a part. The session does not continue.

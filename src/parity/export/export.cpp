@@ -175,7 +175,9 @@ class Exporter {
     std::optional<SessionScan> longest;
     for (const auto& run : request_.abandoned_copies.get()) {
       SessionScan copy = scan_strategy(*run, halted_session.strategy_name);
-      if (copy.header && !is_prefix(copy, longest ? *longest : halted_session)) longest = std::move(copy);
+      // Another group's disks, and those that were abandoned after the halt, give the halted session.
+      if (!copy.header || is_prefix(copy, halted_session)) continue;
+      if (!longest || !is_prefix(copy, *longest)) longest = std::move(copy);
     }
     export_session(longest ? *longest : halted_session);
     return longest ? "The export has the further commits of those machines' disks, instead of the halt."
