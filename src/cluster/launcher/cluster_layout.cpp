@@ -17,7 +17,7 @@
 namespace lomond {
 namespace {
 
-constexpr double kMinTargetIdleShareOfPart = 0.25;
+constexpr double kMinTargetIdleShareOfPart = 0.38;
 constexpr int kMinOverloadFactorOfPart = 4;
 
 void set_local_topology(ClusterLayout& layout, const RunSpec& spec, RunKind kind) {
