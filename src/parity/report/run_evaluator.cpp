@@ -6,6 +6,7 @@
 
 #include <condition_variable>
 #include <queue>
+#include <shared_mutex>
 
 #include "base/clock.h"
 #include "base/log.h"
@@ -56,7 +57,7 @@ class RunEvaluator::Queue {
   }
 
   void discard_results() {
-    const std::scoped_lock lock(mutex_);
+    const std::scoped_lock lock(generation_mutex_, mutex_);
     ++generation_;
     waiting_strategies_ = {};
     std::ranges::fill(results_, std::nullopt);
@@ -174,9 +175,10 @@ class RunEvaluator::Queue {
   }
 
   void publish_result(std::size_t index, StrategyResult result, std::uint32_t generation) {
+    const std::shared_lock generation_lock(generation_mutex_);
+    if (generation != generation_) return;
     saved_results_.write_result(index, result);
     const std::scoped_lock lock(mutex_);
-    if (generation != generation_) return saved_results_.remove_results();
     if (!results_[index]) add_result(index, std::move(result));
   }
 
@@ -191,7 +193,8 @@ class RunEvaluator::Queue {
   const std::vector<StrategySpec> strategies_;
   const StoredOutcome* const previous_;
   const SavedResults saved_results_;
-  std::mutex mutex_;  // Guards the remaining members.
+  std::shared_mutex generation_mutex_;  // No result is being saved while generation_ changes.
+  std::mutex mutex_;                    // Guards the remaining members.
   std::condition_variable changed_;
   FileDescriptor file_;
   std::priority_queue<std::pair<std::size_t, std::size_t>> waiting_strategies_;  // The cost and index of each.
