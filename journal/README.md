@@ -124,7 +124,8 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [host-cost](measurements/host-cost.md) | What do hosts cost on small machines? | The relay and the books | 45% and 42% |
 | [step-profile](measurements/step-profile.md) | What does a step cost now? | See its profile by stage | |
 | [many-machines-as-processes](measurements/many-machines-as-processes.md) | Do connections per machine grow? | Only on the feed's replicas, the coordinator and the controller | 42 on the median machine |
-| [backtest-speed](measurements/backtest-speed.md) | What limits a backtest? | Books and copying | 2.9 to 5.4 M messages/s at 6254d13 |
+| [backtest-speed](measurements/backtest-speed.md) | What limits a backtest? | Books, copying and cold state | 1.2 to 1.4x hftbacktest on 2,000 instruments, by inference |
+| [parts-and-commands](measurements/parts-and-commands.md) | Has any part or command become slower since 5b9f063? | Alternating runs on idle VMs | Four regressions fixed; one not explained |
 | [wall-clock](decisions/wall-clock.md) | How does `live` sustain 4 M messages/s? | Feed shards and several relays | Feed p50 5.8 ms, p99 17 ms |
 | [many-machines](decisions/many-machines.md) | How are nodes placed? | All paths on each worker. **Partly superseded** by [feed-distribution](decisions/feed-distribution.md) | |
 | [predicted-night-profiles](measurements/predicted-night-profiles.md) | Where does a night with predictors spend its time? | The profiles of its full nights | |

@@ -172,3 +172,40 @@ CPU seconds from command to exit, with `market_maker` on all 2,000 instruments. 
 
 **The target of twice hftbacktest's speed is still missed** on 20 M messages. Delivery is only a tenth of this case, and a single reader gains nothing from ranks. Books
 and matching take about a quarter each, and the parent process a fifth. Many of the order path's samples are first loads of one instrument's state.
+
+## The feed of an earlier run, and validation without levels
+
+Since [the correction](../bugs/tape/backtest-accepted-inconsistent-tape.md), a backtest validates every book. That doubled the command when it quotes one of 2,000 instruments: on one core of an idle VM,
+25c739a took 0.95 (0.95-1.30) s and 5b9f063 2.15 (1.74-2.25). The strategy's process is 5% of that.
+
+| Change | Gain alone, quoting one of 2,000 on one core |
+|---|---|
+| `backtest --feed-from` (ff41df3e). It is the counterpart of hftbacktest's converted files | 1.70 to 0.17 s. Quoting all, it costs 9% more than the tape, because it still validates and journals everything |
+| A book that writes no events keeps no price levels (efcfd5d1). They are rebuilt from the orders when events follow | Side by side: 2.24, 2.25 and 2.82 CPU seconds to 2.04, 2.03 and 2.64. Validation alone falls by 17 to 28%, also in a night's sequencer |
+
+**hftbacktest itself was not run again,** because this machine does not reach PyPI. The ratios below go through 25c739a, which was measured against it above. Both builds ran at the same time on one core, three times.
+
+| CPU seconds of the strategy's process | 25c739a | 6b8f3aa1 | Ratio then | Implied ratio now |
+|---|---|---|---|---|
+| Quoting one | 0.085, 0.091, 0.086 | 0.099, 0.089, 0.104 | 2.2x | 1.8 to 2.2x |
+| Quoting all | 15.2, 10.3, 12.9 | 11.1, 8.5, 9.7 | 1.0x | 1.2 to 1.4x |
+
+The whole command with `--feed-from` takes 0.15 to 0.18 s, where hftbacktest's run took 0.31 to 0.38 s on a VM on which 25c739a was equally fast. So the target is about met for one instrument, and **missed for all**.
+
+Twice the speed needs 35% less time after the conversion. That time divides as follows, in one profile:
+
+| Part | Share | What stands in the way |
+|---|---|---|
+| Matching | 29% | Each of 1.5 M orders searches the book's history for its next fill, in an image that is cold |
+| Books and their index | 15% | A slice has 130 messages for the mean book, which it loads and copies |
+| Merging and delivering | 15% | The first load of each event |
+| Tracking orders | 12% | The first load of an order |
+| The summary, in the parent | 10% | It decodes the stream, and checks it against its marks and promise P3 |
+| The kernel and the allocator | 9% | |
+| Encoding the stream | 5% | hftbacktest stores nothing |
+| The strategy, and the rest | 5% | |
+
+No function exceeds 6% of the command. Without any books, stream and summary, the time would fall by 30%. Most parts wait for memory: the state of 2,000 instruments exceeds the 1 MiB of cache that these VMs can use,
+and one strategy must see them in tape order. hftbacktest runs one instrument at a time.
+
+Not built: building the next slice and reading the summary on other threads. They would shorten the command on several cores by at most a quarter, and save nothing on one.
