@@ -44,13 +44,6 @@ Supervisor::Supervisor(EventLoop& loop, NodeLaunch launch, Endpoint first_endpoi
   silence_check_.schedule_periodic(kSilenceCheckInterval);
 }
 
-std::jthread Supervisor::start_run_scheduler() const {
-  const RunRecord& record = context_.launch.plan.record;
-  // Strategies on the wall clock wait for each tick of the feed, whose threads would get only the unreserved cores.
-  if (record.kind == RunKind::kParity && record.spec.clock == ClockMode::kWall) return {};
-  return start_scheduler(context_.node_table.tasks, get_reservable_cores(record.run_id));
-}
-
 void Supervisor::handle_command(const MachineCommand& command) {
   std::visit(Overloaded{[&](const BindNodes& bind) {
                           NodesBound event;

@@ -28,7 +28,6 @@ class Supervisor final : public Machine, public NodeRunner {
   NodeTable& get_node_table() override { return context_.node_table; }
 
  private:
-  std::jthread start_run_scheduler() const;
   // Returns a TCP socket, and for Service::kFeed binds udp_socket to the same port.
   FileDescriptor bind_next_port(Role role, Service service, FileDescriptor& udp_socket);
 
@@ -43,7 +42,8 @@ class Supervisor final : public Machine, public NodeRunner {
   std::set<NodeIndex> unstarted_nodes_;
   std::uint32_t stopped_count_ = 0;
   Timer silence_check_;
-  std::jthread scheduler_ = start_run_scheduler();
+  std::jthread scheduler_ =
+      start_scheduler(context_.node_table.tasks, get_reservable_cores(context_.launch.plan.record.run_id));
 };
 
 }  // namespace lomond

@@ -1,8 +1,6 @@
-"""The start of the wall clock, and its use of the cores."""
+"""The start of the wall clock."""
 
-from pathlib import Path
-
-from harness import finish_program, generate_tape, run_spec, start_program, wait_for_progress, write_spec
+from harness import generate_tape, run_spec
 
 SECOND = 10**9
 START_TIME = 34_201 * SECOND
@@ -42,13 +40,3 @@ def test_clock_starts_after_on_start(tmp_path):
     run_spec(tmp_path, generate_tape(tmp_path / "day.itch", 5_000, 2), SPEC.format(output_path=output_path))
     tape_time, real_duration = map(int, output_path.read_text().split())
     assert tape_time - START_TIME <= real_duration
-
-
-def test_run_has_no_scheduler_that_would_confine_the_feed(tmp_path):
-    tape = generate_tape(tmp_path / "day.itch", 5_000, 2, duration="3s")
-    spec, output_directory = write_spec(tmp_path, tape, 'clock = "wall"\n[[strategy]]\ntype = "observer"\n')
-    process = start_program("run", spec, "--output", output_directory)
-    wait_for_progress(output_directory, 0.01)
-    thread_names = {path.read_text().strip() for path in Path(f"/proc/{process.pid}/task").glob("*/comm")}
-    finish_program(process)
-    assert "lomond" in thread_names and "lomond-schedule" not in thread_names
