@@ -143,8 +143,6 @@ def measure_rate(arguments: argparse.Namespace, directory: Path) -> int:
     strategies = [PROBE, *draw_strategies(arguments.seed, scale, arguments.strategies)]
     for strategy in strategies:
         strategy.is_reconciled = True  # Real delays never equal those of `sim`.
-        if strategy.strategy_type == "clock_reader":  # A short run may end before its fifth order.
-            strategy.parameters = {**strategy.parameters, "first_defective_order": 1}
     settings = ['clock = "wall"', f"cluster.engines = {arguments.engines}", *arguments.setting]
     if arguments.kill:
         settings.append(format_kill_setting(arguments.kill, format_burst_time(scale, arguments.kill_fraction)))
