@@ -100,17 +100,9 @@ void BalancePolicy::balance_sessions(ConfigurationDraft& draft) {
     // An earlier plan may have taken its sessions.
     if (!model.is_critical(source)) continue;
     next_plan_times_[source] = now + kPlanInterval;
-    const std::vector<PlannedMove> moves = plan_moves(settings, list_host_targets, source, model);
-    for (auto move = moves.begin(); move != moves.end();) {
-      const PlannedMove& first = *move;
-      std::vector<SessionAssignment> sessions;
-      for (; move != moves.end() && move->host == first.host && move->target == first.target; ++move) {
-        sessions.push_back(move->session);
-        next_move_times_[move->session] =
-            now + std::max(settings.move_interval, static_cast<Duration>(history_duration));
-      }
-      std::ranges::sort(sessions);
-      if (!start_move(draft, first.host, sessions, first.target)) return;
+    for (const PlannedMove& move : plan_moves(settings, list_host_targets, source, model)) {
+      if (!start_move(draft, move.host, {move.session}, move.target)) return;
+      next_move_times_[move.session] = now + std::max(settings.move_interval, static_cast<Duration>(history_duration));
     }
   }
 }

@@ -149,28 +149,9 @@ class MovePlanner {
     return best;
   }
 
-  // Adds further sessions of the same host to the last move, while its target still ends well before their machine.
-  // They share the successor, with its books and rounds, whose cost would exceed the gain of each of many small
-  // sessions.
-  void extend_move(Plan& plan, const Neighbor& first, MachineIndex target) const {
-    const ModeledMachine& source = plan.model.get_machine(first.machine);
-    if (source.sessions.size() < settings_.min_sessions_for_shared_move) return;
-    for (const auto& [session, machine] : list_neighbors(plan.model, first.machine)) {
-      if (session.host != first.session.host) continue;
-      const double step_time = source.step_time;
-      plan.model.remove_session(session.get_load().session, machine);
-      const std::optional<MovePrediction> prediction = plan.model.predict_move(session, step_time, target);
-      if (!prediction || prediction->time > source.time - settings_.eviction_margin * run_time_)
-        return plan.model.add_session(session, machine);
-      plan.add_move(session, target);
-      plan.time = std::max(plan.time, prediction->time);
-    }
-  }
-
   // Moves those that delay `home` and have a target where no session then needs max_time.
   void evict_neighbors(Plan& plan, MachineIndex home, double max_time) const {
     for (const Neighbor& neighbor : list_neighbors(plan.model, home)) {
-      if (std::ranges::count(plan.moves, neighbor.session.get_load().session, &PlannedMove::session) > 0) continue;
       const double home_time = plan.model.get_machine(home).time;
       const double neighbor_time = plan.model.get_machine(neighbor.machine).step_time;
       // Further moves would only shift the CPU work to a machine that then ends later.
@@ -190,7 +171,6 @@ class MovePlanner {
         if (net_gain > min_gain && target->prediction.time <= max_time - margin * run_time_) {
           plan.add_move(neighbor.session, target->machine);
           plan.time = std::max(plan.time, target->prediction.time);
-          extend_move(plan, neighbor, target->machine);
           continue;
         }
       }

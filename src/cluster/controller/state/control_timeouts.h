@@ -91,8 +91,6 @@ struct ControlSettings {
   // A busier machine gets no session from the balancer. Runs that share a saturated cluster raise it, because there a
   // move's follower and books cost more than it gains; see journal/decisions/sweeps.md.
   double min_target_idle_share = 0;
-  // On a machine with this many sessions, those of one host leave together and share their successor.
-  std::size_t min_sessions_for_shared_move = 32;
   // One move can balance the load at a time, and one more for this many machines.
   std::size_t machines_per_move = 4;
   // A session stays this long after the start of a move, so that its load is measured on its new machine.

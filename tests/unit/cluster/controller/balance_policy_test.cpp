@@ -129,26 +129,6 @@ TEST_F(BalancePolicyTest, RunOnAPartOfTheClusterMovesSessionsOnlyToIdleMachines)
   EXPECT_EQ(find_target(), 5);
 }
 
-TEST_F(BalancePolicyTest, ManySmallSessionsOfASaturatedMachineShareOneSuccessor) {
-  NodeSpec& host = setup.topology[kMachineWithoutReplica + 1];
-  MachineHealth& health = view.machines[0].health;
-  health = {.load = {.idle_share = 0, .probe_time = 1}, .quorum_latency = 2e-3};
-  host.sessions.clear();
-  for (std::uint32_t index = 0; index < 40; ++index) {
-    host.sessions.push_back({SessionPath::kSim, kMachineCount + index});
-    health.session_loads.push_back({host.sessions.back(), 100, 0.1, 4, 4, 0, 3.9});
-  }
-  const auto count_moved_sessions = [this] {
-    ConfigurationDraft draft(setup, view, configuration);
-    BalancePolicy().balance_sessions(draft);
-    return draft.get_spec(draft.moves.at(0).successor).sessions.size();
-  };
-  EXPECT_GE(count_moved_sessions(), 10U);
-  EXPECT_LE(count_moved_sessions(), 20U);
-  setup.settings.min_sessions_for_shared_move = 41;
-  EXPECT_EQ(count_moved_sessions(), 1U);
-}
-
 TEST_F(BalancePolicyTest, TakesNoWaitForOtherSessionsForComputation) {
   set_load(0, 1000, 6e-3);
   view.machines[0].health.quorum_latency = 2e-3;
