@@ -126,7 +126,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [many-machines-as-processes](measurements/many-machines-as-processes.md) | Do connections per machine grow? | Only on the feed's replicas, the coordinator and the controller | 42 on the median machine |
 | [backtest-speed](measurements/backtest-speed.md) | What limits a backtest? | Books, copying and cold state | 1.2 to 1.4x hftbacktest on 2,000 instruments, by inference |
 | [parts-and-commands](measurements/parts-and-commands.md) | Has any part or command become slower since 5b9f063? | Alternating runs on idle VMs | Four regressions fixed; one not explained |
-| [wall-clock](decisions/wall-clock.md) | How does `live` sustain 4 M messages/s? | Feed shards and several relays | Feed p50 5.8 ms, p99 17 ms |
+| [wall-clock](decisions/wall-clock.md) | How does `live` sustain 4 M messages/s? | Feed shards and several relays | At 2 M messages/s, feed p50 4.8 ms and p99 11 ms |
 | [many-machines](decisions/many-machines.md) | How are nodes placed? | All paths on each worker. **Partly superseded** by [feed-distribution](decisions/feed-distribution.md) | |
 | [predicted-night-profiles](measurements/predicted-night-profiles.md) | Where does a night with predictors spend its time? | The profiles of its full nights | |
 | [small-machines](measurements/small-machines.md) | Is a night faster on 132 machines than on 36? | No; the slowest link of a busy session sets the pace | 78 to 94 s against 81 to 87 s |

@@ -128,11 +128,63 @@ time, so only their large differences count. Latencies are the feed's, in ms.
 
 Three runs of `bench/wall_clock.py --seconds 15 --rate 2000000` now have a p99 of 15, 16 and 19 ms, and maxima of 25, 32 and 42 ms.
 
+## The hops of a tick
+
+Commit e828bd1b traces each hop, and has the switches of the variants below; 1b314e79 removes it. The runs are `bench/wall_clock.py --seconds 8 --rate 2000000` on two VMs with 32 cores.
+Steal time is in seconds, over the whole run of about 24 s. Cells are p50 and p99 in ms. A tick is complete only when its last engine and shard are, so those rows take the last of eight.
+
+| From the tick's due time until | Default | No scheduler, ticks of 2 ms | The same with 10 strategies |
+|---|---|---|---|
+| Steal time; seed | 0; 9313 | 0; 9313 | 0; 9313 |
+| The engines' timers have fired | 0.27, 2.4 | 0.19, 2.3 | 0.31, 1.4 |
+| They have sent | 0.74, 3.2 | 0.46, 2.8 | 0.56, 2.0 |
+| The shards have received and verified it | 1.27, 5.4 | 0.86, 4.0 | 0.86, 3.6 |
+| It is published in the ring | 1.76, 6.2 | 1.17, 4.8 | 1.03, 4.9 |
+| **From a message's timestamp to that** | 3.97, **8.9** | 2.28, **5.8** | 2.15, **5.9** |
+| From publication to a worker's stamp | 0.45, 4.4 | 0.61, 6.0 | 0.15, 2.5 |
+| **The probe's feed latency** | 4.83, **11.1** | 3.36, **10.3** | 2.55, **7.2** |
+| The commit, which follows the stamp | 0.75, 2.6 | 1.71, 4.5 | 0.64, 2.9 |
+| An exchange with the gateway | 0.06, 2.0 | 0.15, 1.7 | 0.13, 1.6 |
+
+The last column is the limit of this feed on these VMs: with a nearly idle machine and no work for commits, publication alone misses the target. The message's row assumes evenly spread messages, so it understates bursts.
+The p99 of publication is 5.2 to 8.0 ms in the 10 ms after an engine gets its next slice, and 3.0 to 6.0 in most other periods. An engine cuts that slice into packets on its sending thread, which took about 1 ms in one profile.
+
+Steal time decides more than any variant. These are all runs of the default ticks, by their steal time:
+
+| Build | Steal time: feed p50, p99; acknowledgement p50 |
+|---|---|
+| 5b9f063 | 0: 4.8, 14.9; 0.9. 30: 7.8, 34; 2.3. 122: 15, 131; 3.9 |
+| **Default** | 0: **4.8, 11.1**; 1.0. 4: **5.0, 11.6**; 1.0. 38: 6.8, 17; 2.1. 64: 7.6, 21; 2.4. 134: 22, 246; 5.3 |
+| No scheduler | 4: 4.9, 11.6; 2.8. 20: 5.2, 14; 3.1. 53: 6.8, 20; 6.1. 99: 9.2, 43; 9.5 |
+
+No run fell seconds behind the clock, not even the first on each VM. Both VMs had just compiled the program, so their memory was no longer untouched. With 134 s of steal time the feed fell 0.3 s behind at the open, and recovered.
+
+| Tried, not kept | Steal time | Feed p50, p99 |
+|---|---|---|
+| Sessions count as bulk work, and only commits and the venue have reserved cores | 13 | 5.3, 12.9 |
+| Ticks of 1 ms; without the scheduler | 45; 55 | 11.7, 68; 7.1, 34. The shards fall behind |
+| Ticks of 2 ms without the scheduler, three runs | 0, 0, 10 | 3.4, 10.2; 3.4, 10.3; 4.0, 15.6 |
+| Those, with `sim` and `replay` held back and workers that preempt; or with four relays | 6; 13 | 4.3, 13.0; 4.1, 16.8 |
+| Ticks of 2 ms with the scheduler, one relay, and `sim` and `replay` held back | 18 | 4.6, 17.3 |
+
+On 8 cores, with 300,000 messages/s and 40 strategies, three alternating runs gave these feed p99s:
+
+| Variant | Feed p99 | Acknowledgement p50 |
+|---|---|---|
+| Default | 8.4, 8.2, 9.8 | 0.5, 0.6, 0.7 |
+| No scheduler | 5.5, 6.6, 7.5 | 0.8, 1.1, 1.4 |
+| The feed's threads join the venue stage | 7.3, 24, 18 | 0.6, 0.7, 0.7 |
+| They may run on the reserved cores | 8.6, 6.7, 10.2 | 0.6, 0.6, 0.6 |
+
+**Wrong guess:** that the scheduler causes the tail, because it confines the feed to the bulk cores. The first VM's runs suggested it, and so did those on 8 cores, so b7e90752 turned it off on the wall clock.
+But the first VM's default runs had far more steal time than the others. At equal steal time the feed's p99 is equal, and without the scheduler each callback is 1.1 ms later, because its commit is. 2bf5dcc5 removed the change.
+
 ## What remains
 
-- **A p99 of 5 ms is beyond this design.** A message waits up to 4 ms for its tick and 2 ms for the host. A worker stamps nothing while it waits
-  for a commit (2.6 ms at 80,000 commits/s) or an exchange (1 ms). That sums to 9.6 ms before any jitter, and to 6.6 ms with ticks of 1 ms. Stamping on
-  the host would lower the figure without running any callback sooner, so it was not built.
+- **A p99 of 5 ms.** The first analysis called it beyond this design. It summed up to 4 ms for the tick, 2 ms for the host, and 2.6 and 1 ms in which a worker waits for a commit or an exchange and
+  stamps nothing: 9.6 ms before any jitter, or 6.6 ms with ticks of 1 ms. The measured hops confirm the conclusion, but not the reason. The commit now takes 0.8 ms, and the typical hops sum to under 5 ms. The tails do not.
+- Not built: one stamp of the host for each tick, in place of 300 of its workers. It would save most commits and the hop from publication to stamp, but that bounds the p99 at 5.5 ms, and each session's stream would depend on the host's.
+- Not built: busy ticks of 2 ms. They lower the median by 1.4 ms and the p99 by about 1, but were not measured on a quiet machine with the scheduler, or at 4 M messages/s.
 - In three of five runs of 6 s, and in none of 15 s, all sampled sessions stopped for about 100 ms half a second after the clock started. Ticks were
   on time and no exchange exceeded 31 ms, which leaves the commits. The cause was not found.
 - 4 M messages/s was not measured again.
