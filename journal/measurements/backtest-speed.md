@@ -189,10 +189,14 @@ Since [the correction](../bugs/tape/backtest-accepted-inconsistent-tape.md), a b
 |---|---|---|---|---|
 | Quoting one | 0.085, 0.091, 0.086 | 0.099, 0.089, 0.104 | 2.2x | 1.8 to 2.2x |
 | Quoting all | 15.2, 10.3, 12.9 | 11.1, 8.5, 9.7 | 1.0x | 1.2 to 1.4x |
+| Quoting one, at 46684ef7 and a higher load | 0.165, 0.142, 0.134 | 0.147, 0.142, 0.158 | 2.2x | 1.9 to 2.5x |
+| Quoting all, likewise | 15.2, 14.9, 15.4 | 12.5, 12.2, 12.3 | 1.0x | 1.2x |
 
 The whole command with `--feed-from` takes 0.15 to 0.18 s, where hftbacktest's run took 0.31 to 0.38 s on a VM on which 25c739a was equally fast. So the target is about met for one instrument, and **missed for all**.
 
-Twice the speed needs 35% less time after the conversion. That time divides as follows, in one profile:
+Quoting all, the reports and orders are byte-identical to those of 5b9f063, also with `--feed-from`.
+
+Twice the speed needs 35 to 40% less time after the conversion. That time divides as follows, in one profile:
 
 | Part | Share | What stands in the way |
 |---|---|---|
