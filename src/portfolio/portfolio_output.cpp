@@ -59,13 +59,13 @@ std::string describe_firm_breach(const FirmPortfolio& portfolio, const FirmBreac
   const auto format_amount = [&](std::int64_t amount) {
     return is_in_dollars(breach) ? format_price(amount) : std::to_string(amount);
   };
-  const std::string occasion =
+  const std::string event_description =
       breach.event
           ? fmt::format("at {}, with {} (report {} of {})", format_time_of_day(breach.event->time),
                         describe_firm_event(portfolio, *breach.event), breach.event->report_sequence, portfolio.path)
           : fmt::format("at the start, with the positions in {}", breach.symbol.get_text());
   return fmt::format("The firm exceeded {} = {} {}. The value was then {}, and reached {}.", breach.key,
-                     format_amount(breach.limit), occasion, format_amount(breach.first_value),
+                     format_amount(breach.limit), event_description, format_amount(breach.first_value),
                      format_amount(get_final_value(portfolio, breach)));
 }
 

@@ -57,7 +57,7 @@ std::optional<Path> find_edited_file(const Path& stored_path, const LoadTrace& s
   return Path();  // The stored build is missing or damaged, or an original file is unreadable.
 }
 
-bool have_different_surroundings(const Path& left_path, const Path& right_path) {
+bool have_different_file_metadata(const Path& left_path, const Path& right_path) {
   if (left_path == right_path || !is_build_archive(left_path)) return false;
   const MappedFile left_file(left_path);
   if (left_file.get_content() == MappedFile(right_path).get_content()) return false;
@@ -66,7 +66,7 @@ bool have_different_surroundings(const Path& left_path, const Path& right_path) 
 }
 
 bool has_reordered_data_files(const Path& left_path, const Path& right_path) try {
-  if (!have_different_surroundings(left_path, right_path)) return false;
+  if (!have_different_file_metadata(left_path, right_path)) return false;
   const std::vector<Path> left = sort_data_files_by_time(left_path);
   const std::vector<Path> right = sort_data_files_by_time(right_path);
   return !left.empty() && !right.empty() && left != right;

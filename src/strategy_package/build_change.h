@@ -14,7 +14,7 @@ std::optional<Path> find_edited_file(const Path& stored_path, const LoadTrace& s
 
 // These take two runs' copies of a build with the same hash, which covers neither neighbouring names nor file times.
 // Whether they may give a deterministic strategy different outputs. Throws if a copy is missing or damaged.
-bool have_different_surroundings(const Path& left_path, const Path& right_path);
+bool have_different_file_metadata(const Path& left_path, const Path& right_path);
 // Whether they give their data files another order by time.
 bool has_reordered_data_files(const Path& left_path, const Path& right_path);
 

@@ -61,8 +61,8 @@ void StrategyProcess::start_process(ChildOptions options, std::function<void(con
   const FileDescriptor log = log_.open_write_end();
   options.log_descriptor = log.get();
   options.lifetime = ChildLifetime::kEndsWithDescendants;
-  const FileDescriptor check_file = create_memory_file(sizeof(CallMonitor::CheckRecord));
-  std::construct_at(failed_check_.emplace(check_file.get(), true).get_data<CallMonitor::CheckRecord>());
+  const FileDescriptor check_file = create_memory_file(sizeof(CallMonitor::FailedCheckRecord));
+  std::construct_at(failed_check_.emplace(check_file.get(), true).get_data<CallMonitor::FailedCheckRecord>());
   monitor_.check_descriptor = kFirstInheritedDescriptor + static_cast<int>(options.descriptors.size());
   options.descriptors.push_back(check_file.get());
   process_.emplace(loop_, options,
@@ -176,7 +176,7 @@ ProcessExit StrategyProcess::finish_process(int wait_status) {
   if ((monitor_.has_requested_real_clock.exchange(0) != 0 || can_clock_be_cause) && result.kind != kStrayWrite)
     result = {kShiftedClock, result.call, "the strategy needs the real system clock"};
   result.last_call = monitor_.last_call;
-  result.failed_check = *failed_check_->get_data<CallMonitor::CheckRecord>();
+  result.failed_check = *failed_check_->get_data<CallMonitor::FailedCheckRecord>();
   result.is_injected = std::exchange(has_injected_kill_, false);
   // The destructor follows the seal, so no verdict reports its failure.
   const bool is_in_destructor = get_call_kind(result.call) == CallKind::kDestructor;

@@ -33,7 +33,7 @@ struct ProcessExit {
   CallId call = CallMonitor::kNoCall;
   std::string reason;
   CallId last_call = CallMonitor::kNoCall;  // That had ended.
-  CallMonitor::CheckRecord failed_check;
+  CallMonitor::FailedCheckRecord failed_check;
   bool is_injected = false;                            // By inject_kill.
   HaltCause halt_cause = HaltCause::kStrategyFailure;  // If the failure repeats in a call.
 };

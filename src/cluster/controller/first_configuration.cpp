@@ -131,20 +131,20 @@ std::string explain_missing_replicas(const LaunchSetup& setup, const LaunchReque
     return fmt::format("{} on {}", setup.topology[index].name, get_machine_name(index));
   };
   const NodeIndex replica = missing_replicas.front();
-  std::string obstacle;
+  std::string refusal_reason;
   for (const NodeIndex peer : get_peers(replica)) {
     if (request.abandoned_replicas.contains(peer)) {
-      obstacle = fmt::format("the disk of {} is abandoned", setup.topology[peer].name);
+      refusal_reason = fmt::format("the disk of {} is abandoned", setup.topology[peer].name);
     } else if (std::ranges::count(missing_replicas, peer) > 0) {
-      obstacle = describe_replica(peer) + " is missing too";
+      refusal_reason = describe_replica(peer) + " is missing too";
     } else if (std::ranges::count(placement.unrecovered_replicas, peer) > 0) {
-      obstacle = describe_replica(peer) + " has not recovered yet";
+      refusal_reason = describe_replica(peer) + " has not recovered yet";
     }
   }
   std::string remedy = ", or repeat the command with --abandon-disk " + get_machine_name(replica);
-  if (!obstacle.empty()) {
+  if (!refusal_reason.empty()) {
     remedy = setup.can_recompute() ? remedy + " and the other missing machines, which recomputes their records"
-                                   : ". Abandoning its disk could lose commits, because " + obstacle;
+                                   : ". Abandoning its disk could lose commits, because " + refusal_reason;
   }
   return fmt::format(
       "the run cannot resume without {}, which has not joined. Check its disk, its secret and that `lomond node` runs, "

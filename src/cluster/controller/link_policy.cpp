@@ -10,7 +10,7 @@ namespace {
 
 using LinkDurations = std::map<BrokenLink, Duration>;
 
-// Returns whether a node other than a replica cannot work without the link. One replica of a group is dispensable,
+// Returns whether a node other than a replica cannot work without the link. One replica of a group is redundant,
 // unless the other two share a machine.
 bool blocks_stateless_node(const ConfigurationDraft& draft, const LinkDurations& links, const BrokenLink& link) {
   if (draft.nodes[link.server].number != link.server_assignment || draft.list_stateless_nodes(link.client).empty())

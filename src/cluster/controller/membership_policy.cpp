@@ -116,13 +116,13 @@ void release_leaving_machines(ConfigurationDraft& draft) {
     return machine != kNoMachine && draft.machines[machine].exclusion == Exclusion::kLeaving;
   };
   std::vector<bool> is_needed(draft.machines.size());
-  bool has_stranded_node = false;
+  bool has_unplaceable_node = false;
   for (NodeIndex index = 0; index < draft.nodes.size(); ++index) {
     const MachineIndex machine = draft.nodes[index].machine;
     if (!is_leaving(machine) || (draft.is_replica(index) && try_moving_replica(draft, index))) continue;
     const bool has_destination = can_leave(draft, index);
     is_needed[machine] = is_needed[machine] || has_destination;
-    has_stranded_node |= !has_destination;
+    has_unplaceable_node |= !has_destination;
   }
   for (const MachineIndex voter : draft.former_voters) is_needed[voter] = true;
   std::size_t signalled_count = 0;
@@ -131,7 +131,7 @@ void release_leaving_machines(ConfigurationDraft& draft) {
     draft.machines[machine].may_exit = !is_needed[machine];
     if (draft.view.machines[machine].health.is_leaving && draft.view.is_responsive(machine)) ++signalled_count;
   }
-  if (has_stranded_node && 2 * signalled_count > draft.machines.size()) draft.end_run(RunPhase::kStopped);
+  if (has_unplaceable_node && 2 * signalled_count > draft.machines.size()) draft.end_run(RunPhase::kStopped);
 }
 
 void apply_membership_change(ConfigurationDraft& draft) {

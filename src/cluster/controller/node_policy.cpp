@@ -129,7 +129,7 @@ bool awaits_handover(const ConfigurationDraft& draft, NodeIndex index) {
 }
 
 // A replay that moves starts again, so it stays on a slow machine while it keeps up with the run. So does its feed.
-bool serves_timely_replays(const ConfigurationDraft& draft, NodeIndex index) {
+bool serves_caught_up_replays(const ConfigurationDraft& draft, NodeIndex index) {
   const NodeSpec& spec = draft.get_spec(index);
   const bool is_replay = spec.role == Role::kHost && spec.path == SessionPath::kReplay;
   if (is_replay && draft.get_health(index).is_nearly_done) return true;
@@ -223,7 +223,7 @@ void evacuate_machines(ConfigurationDraft& draft) {
     if (draft.nodes[index].machine == kNoMachine || draft.is_replica(index) || get_exclusion(index) < Exclusion::kSlow)
       continue;
     if (get_exclusion(index) <= Exclusion::kLeaving && awaits_handover(draft, index)) continue;
-    const bool stays_if_slow = draft.nodes[index].has_left_slow_machine || serves_timely_replays(draft, index);
+    const bool stays_if_slow = draft.nodes[index].has_left_slow_machine || serves_caught_up_replays(draft, index);
     if (get_exclusion(index) >= (stays_if_slow ? Exclusion::kLeaving : Exclusion::kSlow)) indices.push_back(index);
   }
   // Nodes that follow a live host come last. The others keep their order, so engines and live hosts get the spares.

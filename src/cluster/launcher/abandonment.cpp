@@ -16,26 +16,26 @@ std::optional<journal::ReplicaDirectory> scan_local_replica(const RunArchive& ar
   return std::move(directory);
 }
 
-class ReplicaFileChecker {
+class ReplicaFileVerifier {
  public:
-  ReplicaFileChecker(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
-                     const ReplicaFileCheck& replacement)
+  ReplicaFileVerifier(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
+                      const ReplicaFileVerification& replacement)
       : archive_(archive), replacement_(replacement) {
     if (!setup.is_local && !replacement) remote_journal_.emplace(archive, placement);
   }
 
-  journal::FileCheck check_replica(NodeIndex replica) {
+  journal::FileVerification check_replica(NodeIndex replica) {
     if (replacement_) return replacement_(replica);
     if (remote_journal_)
-      return std::get<journal::FileCheck>(
-          remote_journal_->open_group(replica / kGroupSize)->query_replica(replica, journal::FileCheckRequest{}));
+      return std::get<journal::FileVerification>(remote_journal_->open_group(replica / kGroupSize)
+                                                     ->query_replica(replica, journal::FileVerificationRequest{}));
     const std::optional<journal::ReplicaDirectory> directory = scan_local_replica(archive_, replica);
-    return directory ? directory->check_files() : journal::FileCheck{.damage = "its directory is missing"};
+    return directory ? directory->check_files() : journal::FileVerification{.damage = "its directory is missing"};
   }
 
  private:
   const RunArchive& archive_;
-  const ReplicaFileCheck& replacement_;
+  const ReplicaFileVerification& replacement_;
   std::optional<RemoteJournal> remote_journal_;
 };
 
@@ -44,7 +44,7 @@ class ReplicaFileChecker {
 std::set<NodeIndex> check_remaining_disks(const RunArchive& archive, const LaunchSetup& setup,
                                           const StoredPlacement& placement,
                                           const std::set<NodeIndex>& abandoned_replicas,
-                                          const ReplicaFileCheck& check_files) {
+                                          const ReplicaFileVerification& check_files) {
   constexpr std::size_t kCheckThreadCount = 32;
   // An abandoned replica and its peer. A group with two abandoned ones is rebuilt in any case.
   std::vector<std::pair<NodeIndex, NodeIndex>> pairs;
@@ -54,8 +54,8 @@ std::set<NodeIndex> check_remaining_disks(const RunArchive& archive, const Launc
       pairs.insert(pairs.end(), {{replica, first_peer}, {replica, second_peer}});
   }
   if (pairs.empty()) return {};
-  ReplicaFileChecker checker(archive, setup, placement, check_files);
-  std::vector<journal::FileCheck> checks(pairs.size());
+  ReplicaFileVerifier checker(archive, setup, placement, check_files);
+  std::vector<journal::FileVerification> checks(pairs.size());
   run_in_parallel(pairs.size(), kCheckThreadCount,
                   [&](std::size_t index) { checks[index] = checker.check_replica(pairs[index].second); });
   std::set<NodeIndex> damaged_replicas;
@@ -76,14 +76,14 @@ std::set<NodeIndex> check_remaining_disks(const RunArchive& archive, const Launc
 // A replica serves only after both peers have learned its incarnation. If one peer's files were those of an earlier
 // stop, the other's would therefore have other incarnations. One backup can hold two replicas of a machine.
 bool are_peers_complete(const RunArchive& archive, const LaunchSetup& setup, const StoredPlacement& placement,
-                        NodeIndex replica, const ReplicaFileCheck& check_files) {
+                        NodeIndex replica, const ReplicaFileVerification& check_files) {
   const auto [first_peer, second_peer] = get_peers(replica);
   if (setup.are_colocated(placement.machines[first_peer], placement.machines[second_peer])) return false;
-  ReplicaFileChecker checker(archive, setup, placement, check_files);
+  ReplicaFileVerifier checker(archive, setup, placement, check_files);
   std::set<std::string> incarnations;
   for (const NodeIndex peer : get_peers(replica)) {
     if (std::ranges::count(placement.unrecovered_replicas, peer) > 0) return false;
-    const journal::FileCheck check = checker.check_replica(peer);
+    const journal::FileVerification check = checker.check_replica(peer);
     if (check.damage || check.is_unrecovered || check.shutdown_incarnations.empty()) return false;
     incarnations.insert(check.shutdown_incarnations);
   }

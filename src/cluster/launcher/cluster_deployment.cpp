@@ -255,7 +255,7 @@ class ClusterDeployment final : public Deployment {
                 .missing_voters = query_.list_missing_voters(list_abandoned_machines())};
     // A join request ends the launch that may be running, so these checks precede it.
     require_voters();
-    if (!can_recompute()) abandon_dispensable_disks();
+    if (!can_recompute()) abandon_redundant_disks();
     require_replicas();
     if (request_.stored)
       request_.damaged_replicas =
@@ -281,17 +281,17 @@ class ClusterDeployment final : public Deployment {
                     explain_missing_voters(plan_.setup.machines, request_.missing_voters)));
   }
 
-  void abandon_dispensable_disks() {
+  void abandon_redundant_disks() {
     const std::vector<NodeIndex> missing_replicas = query_.list_missing_replicas(request_.abandoned_replicas);
     const auto is_absent = [&](NodeIndex peer) {
       return request_.abandoned_replicas.contains(peer) || std::ranges::count(missing_replicas, peer) > 0;
     };
-    const auto is_dispensable = [&](NodeIndex replica) {
+    const auto is_redundant = [&](NodeIndex replica) {
       return !has_refused(request_.stored->machines[replica]) && std::ranges::none_of(get_peers(replica), is_absent) &&
              are_peers_complete(arguments_.archive, plan_.setup, *request_.stored, replica,
                                 arguments_.layout.check_replica_files);
     };
-    if (std::ranges::all_of(missing_replicas, is_dispensable))
+    if (std::ranges::all_of(missing_replicas, is_redundant))
       request_.abandoned_replicas.insert(missing_replicas.begin(), missing_replicas.end());
   }
 

@@ -33,7 +33,7 @@ struct ClusterLayout {
 
   std::optional<StrategyBatch> batch;  // Unset if the launch has all strategies.
   ControlSettings settings;
-  ReplicaFileCheck check_replica_files;
+  ReplicaFileVerification check_replica_files;
   TapeProfile tape_profile;  // Only in a new layout for a cluster.
 };
 

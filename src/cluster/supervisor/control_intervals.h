@@ -20,7 +20,7 @@ constexpr Duration kLoggedProgressInterval = 10 * kSecond;
 // Intervals are random, so that samples fall evenly in the 100 ms period of a CPU quota.
 constexpr Duration kMinLoadSampleInterval = 20 * kMillisecond;
 constexpr Duration kLoadSampleIntervalRange = 100 * kMillisecond;
-constexpr Duration kMaxPunctualDelay = 5 * kMillisecond;
+constexpr Duration kMaxOnTimeDelay = 5 * kMillisecond;
 
 // Several heartbeats must fit in the time after which a machine counts as silent.
 constexpr Duration kMaxMachineHeartbeatInterval = 500 * kMillisecond;

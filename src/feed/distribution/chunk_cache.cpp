@@ -150,9 +150,9 @@ void ChunkCache::start_prefetches() {
     return is_committed ? consumer.next_prefetch_index - consumer.slice_index : kPrefetchedSlices;
   };
   while (!consumers_.empty()) {
-    const auto neediest = std::ranges::min_element(consumers_, {}, get_prefetched_count);
-    if (get_prefetched_count(*neediest) >= kPrefetchedSlices) return;
-    const SliceIndex index = neediest->second.next_prefetch_index;
+    const auto least_prefetched = std::ranges::min_element(consumers_, {}, get_prefetched_count);
+    if (get_prefetched_count(*least_prefetched) >= kPrefetchedSlices) return;
+    const SliceIndex index = least_prefetched->second.next_prefetch_index;
     if (incomplete_slices_.size() >= kMaxIncompleteSlices && !incomplete_slices_.contains(index)) return;
     ChunkSelection selection;
     for (const auto& [id, consumer] : consumers_) {
@@ -160,7 +160,7 @@ void ChunkCache::start_prefetches() {
       if (can_keep || consumer.needs_soon(index)) selection.add_selection(consumer.selection);
     }
     if (selection.get_partitions().any()) require_selection(index, selection, committed_slices_[index]);
-    ++neediest->second.next_prefetch_index;
+    ++least_prefetched->second.next_prefetch_index;
   }
 }
 

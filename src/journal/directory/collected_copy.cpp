@@ -10,7 +10,7 @@ using namespace journal;
 
 void write_collected_manifest(const Path& journal_directory) {
   FileDisk disk(journal_directory / kLocalDirectoryName);
-  DiskScanner scanner(PayloadCheck::kNone);
+  DiskScanner scanner(PayloadVerification::kNone);
   scanner.scan_files(disk);
   Manifest manifest{.segment_file_size = scanner.get_segment_file_size()};
   for (const std::string& stream : scanner.list_streams())

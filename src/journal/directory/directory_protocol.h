@@ -30,20 +30,20 @@ struct CopyRecordsRequest {
   std::uint64_t max_size = 0;  // The reply ends with the segment that reaches this size.
 };
 
-// Answered by a CopyCheckReply if the replica has an intact copy of every committed record of proven_state.
-struct CopyCheckRequest {
+// Answered by a CopyVerificationReply if the replica has an intact copy of every committed record of proven_state.
+struct CopyVerificationRequest {
   std::string stream;
   StreamState proven_state;
 };
 
 // The verified prefix of the copy. It can be longer than the requested one.
-struct CopyCheckReply {
+struct CopyVerificationReply {
   std::uint64_t record_count = 0;
   std::uint64_t digest = 0;
 };
 
-// Answered by a FileCheck, also if the directory is unreadable.
-struct FileCheckRequest {};
+// Answered by a FileVerification, also if the directory is unreadable.
+struct FileVerificationRequest {};
 
 struct StreamNamesRequest {
   std::optional<std::string> excluded_prefix;
@@ -57,9 +57,9 @@ struct FailureReply {
   std::string reason;
 };
 
-using DirectoryRequest =
-    std::variant<CopyStateRequest, CopyRecordsRequest, CopyCheckRequest, StreamNamesRequest, FileCheckRequest>;
+using DirectoryRequest = std::variant<CopyStateRequest, CopyRecordsRequest, CopyVerificationRequest, StreamNamesRequest,
+                                      FileVerificationRequest>;
 using DirectoryReply =
-    std::variant<FailureReply, CopyStateReply, RecordBatch, CopyCheckReply, StreamNamesReply, FileCheck>;
+    std::variant<FailureReply, CopyStateReply, RecordBatch, CopyVerificationReply, StreamNamesReply, FileVerification>;
 
 }  // namespace lomond::journal

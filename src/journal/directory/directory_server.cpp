@@ -8,7 +8,7 @@ using namespace journal;
 
 DirectoryServer::DirectoryServer(EventLoop& loop, FileDescriptor listening_socket, const SecretKey& key,
                                  const Path& replica_directory, const ReplicaIdentity& identity)
-    : replica_{replica_directory, DiskScanner(PayloadCheck::kAfterManifest), identity},
+    : replica_{replica_directory, DiskScanner(PayloadVerification::kAfterManifest), identity},
       server_(loop, std::move(listening_socket), key, std::bind_front(&DirectoryServer::handle_frame, this)) {}
 
 void DirectoryServer::handle_frame(ChannelServer::ChannelId channel_id, ByteSpan frame) {
@@ -50,8 +50,8 @@ DirectoryReply DirectoryServer::answer_request(const DirectoryRequest& request) 
       std::erase_if(reply.names, [&](const std::string& name) { return name.starts_with(*prefix); });
     return reply;
   }
-  if (const auto* check = std::get_if<CopyCheckRequest>(&request)) return check_copy(*check);
-  if (std::holds_alternative<FileCheckRequest>(request)) {
+  if (const auto* check = std::get_if<CopyVerificationRequest>(&request)) return check_copy(*check);
+  if (std::holds_alternative<FileVerificationRequest>(request)) {
     replica_.scan_files();
     return replica_.check_files();
   }
@@ -72,9 +72,9 @@ RecordBatch DirectoryServer::read_records(const CopyRecordsRequest& request) {
   }
 }
 
-CopyCheckReply DirectoryServer::check_copy(const CopyCheckRequest& request) {
+CopyVerificationReply DirectoryServer::check_copy(const CopyVerificationRequest& request) {
   constexpr std::size_t kCheckedBatchSize = 1 << 20;
-  CopyCheckReply& prefix = checked_prefixes_[request.stream];
+  CopyVerificationReply& prefix = checked_prefixes_[request.stream];
   while (prefix.record_count < request.proven_state.get_committed_record_count()) {
     const RecordBatch batch =
         read_records({request.stream, request.proven_state, prefix.record_count, kCheckedBatchSize});

@@ -18,14 +18,14 @@ class DirectoryServer {
   // The result may point into records_.
   journal::DirectoryReply answer_request(const journal::DirectoryRequest& request);
   journal::RecordBatch read_records(const journal::CopyRecordsRequest& request);
-  journal::CopyCheckReply check_copy(const journal::CopyCheckRequest& request);
+  journal::CopyVerificationReply check_copy(const journal::CopyVerificationRequest& request);
   journal::StreamLog& reload_log(const std::string& stream);
   void scan_replica();
 
   journal::ReplicaDirectory replica_;
   std::map<std::string, journal::StreamLog> logs_;
   journal::RecordBuffer records_;
-  std::map<std::string, journal::CopyCheckReply> checked_prefixes_;  // Many verdicts check the same streams.
+  std::map<std::string, journal::CopyVerificationReply> checked_prefixes_;  // Many verdicts check the same streams.
   ChannelServer server_;
 };
 

@@ -109,13 +109,13 @@ RecordBuffer ReplicaDirectory::read_records(const StreamLog& log, std::uint64_t 
   return read_blocks(*disk, log.name, range.blocks, first_index, range.end_index);
 }
 
-FileCheck ReplicaDirectory::check_files() const try {
+FileVerification ReplicaDirectory::check_files() const try {
   if (!disk) return {.damage = failure, .is_foreign = is_foreign};
   const std::uint64_t size = disk->get_size(kSegmentFile);
   const std::uint64_t durable_size = disk->find_durable_end(0);
-  DiskScanner full_scanner(PayloadCheck::kAll);
+  DiskScanner full_scanner(PayloadVerification::kAll);
   full_scanner.scan_files(*disk);
-  FileCheck check{
+  FileVerification check{
       .damage = full_scanner.find_damage(*disk), .is_readable = true, .is_unrecovered = is_replica_unrecovered(path)};
   check.shutdown_incarnations = read_shutdown_incarnations(path);
   if (!check.damage) check.damage = scanner.find_damage(*disk);
@@ -148,12 +148,12 @@ std::vector<ReplicaGroup> find_replica_groups(const Path& journal_directory, con
     const Path path = journal_directory / fmt::format("journal-{}", number);
     std::error_code error;
     has_replica |= std::filesystem::symlink_status(path, error).type() != std::filesystem::file_type::not_found;
-    groups[group_index].push_back({path, DiskScanner(PayloadCheck::kAfterManifest), {identity, group_index}});
+    groups[group_index].push_back({path, DiskScanner(PayloadVerification::kAfterManifest), {identity, group_index}});
   }
   if (has_replica) return groups;
   const Path path = journal_directory / kLocalDirectoryName;
   if (!std::filesystem::exists(path)) return {};
-  return {ReplicaGroup{{path, DiskScanner(PayloadCheck::kNone), {identity}}}};
+  return {ReplicaGroup{{path, DiskScanner(PayloadVerification::kNone), {identity}}}};
 }
 
 void scan_group(ReplicaGroup& group) {

@@ -13,7 +13,7 @@ inline constexpr std::string_view kLocalDirectoryName = "local";
 bool are_unrelated(const StreamState& left, const StreamState& right);
 Error make_unrelated_copies_error(const std::string& stream);
 
-struct FileCheck {
+struct FileVerification {
   std::optional<std::string> damage;  // The first, or why the directory is unreadable.
   bool is_readable = false;
   bool is_foreign = false;
@@ -44,7 +44,7 @@ struct ReplicaDirectory {
   // Error if the copy lacks that record or is damaged.
   RecordBuffer read_records(const StreamLog& log, std::uint64_t first_index, std::size_t max_size) const;
   // Reads every frame, also those that hold no committed record.
-  FileCheck check_files() const;
+  FileVerification check_files() const;
 };
 
 // Three replicas, which need not exist, or the single local copy.

@@ -97,7 +97,7 @@ class LocalStore final : public JournalStore {
   Path path_;
   FileDescriptor file_;
   FileDisk disk_;
-  DiskScanner scanner_{PayloadCheck::kNone};
+  DiskScanner scanner_{PayloadVerification::kNone};
   std::unique_ptr<JournalStore> reader_;
   std::set<Sink*> unsealed_sinks_;
   std::vector<Sink*> full_sinks_;  // Bulk sinks with a full block, which wait for the next write.

@@ -43,7 +43,7 @@ class RemoteDirectoryStore::Source final : public ExtentSource {
 
   void verify_remaining_records() override {
     const auto failures =
-        store_.query_group(group_index_, CopyCheckRequest{request_.stream, request_.proven_state},
+        store_.query_group(group_index_, CopyVerificationRequest{request_.stream, request_.proven_state},
                            {replica_index_, kReadHedgingDelay}, [](int, const auto&) { return true; });
     if (!failures) request_.first_index = prefix_.record_count;
     // Copies that are each damaged can still have every record between them.

@@ -110,20 +110,21 @@ StreamVerification verify_remote_stream(RemoteDirectoryStore& store, std::size_t
   query_copies(CopyStateRequest{stream}, std::span(copies));
   const std::array states{&copies[0].state, &copies[1].state, &copies[2].state};
   const CommittedPrefix& prefix = result.prefix = prove_commits(states);
-  std::vector<CopyCheckReply> checks(kReplicaCount);
-  query_copies(CopyCheckRequest{stream, *std::ranges::max(states, {}, &StreamState::commit_length)}, std::span(checks));
+  std::vector<CopyVerificationReply> checks(kReplicaCount);
+  query_copies(CopyVerificationRequest{stream, *std::ranges::max(states, {}, &StreamState::commit_length)},
+               std::span(checks));
   try {
     for (std::size_t index = 0; index < kReplicaCount; ++index) {
       const std::size_t next_index = (index + 1) % kReplicaCount;
       if (are_unrelated(*states[index], *states[next_index])) throw make_unrelated_copies_error(stream);
-      const CopyCheckReply& check = checks[index];
+      const CopyVerificationReply& check = checks[index];
       if (check.record_count == checks[next_index].record_count && check.digest != checks[next_index].digest)
         throw make_disagreement_error(stream, 0, check.record_count);
       if (prefix.is_sealed() && !states[index]->is_sealed())
         add_missing_seal(fmt::format("journal-{}", first_replica + index), stream, result.copy_defects[index]);
     }
     // Copies that are each damaged can still have every record between them.
-    if (std::ranges::max(checks, {}, &CopyCheckReply::record_count).record_count < prefix.record_count) {
+    if (std::ranges::max(checks, {}, &CopyVerificationReply::record_count).record_count < prefix.record_count) {
       for (const auto source = store.open_extent(stream, 0); source->read_record();) {
       }
     }
@@ -134,7 +135,7 @@ StreamVerification verify_remote_stream(RemoteDirectoryStore& store, std::size_t
 }
 
 struct GroupVerification {
-  std::vector<FileCheck> replicas;
+  std::vector<FileVerification> replicas;
   std::vector<StreamVerification> streams;
 };
 
@@ -146,7 +147,8 @@ GroupVerification verify_group(ReplicaGroup& group) {
   }
   std::erase_if(names, is_marker);
   const std::vector<std::string> streams(names.begin(), names.end());
-  GroupVerification result{std::vector<FileCheck>(group.size()), std::vector<StreamVerification>(streams.size())};
+  GroupVerification result{std::vector<FileVerification>(group.size()),
+                           std::vector<StreamVerification>(streams.size())};
   // The scans of whole files are the longest tasks, so they start first.
   run_in_parallel(group.size() + streams.size(), get_core_count(), [&](std::size_t index) {
     if (index < group.size()) {
@@ -159,12 +161,13 @@ GroupVerification verify_group(ReplicaGroup& group) {
 }
 
 GroupVerification verify_remote_group(const RemoteStoreOpener& open_store, std::size_t first_replica) {
-  GroupVerification result{std::vector<FileCheck>(kReplicaCount)};
+  GroupVerification result{std::vector<FileVerification>(kReplicaCount)};
   std::array<StreamNamesReply, kReplicaCount> listings;
   run_in_parallel(kReplicaCount, kReplicaCount, [&](std::size_t index) {
     try {
       const auto store = open_store();
-      result.replicas[index] = std::get<FileCheck>(store->query_replica(first_replica + index, FileCheckRequest{}));
+      result.replicas[index] =
+          std::get<FileVerification>(store->query_replica(first_replica + index, FileVerificationRequest{}));
       if (!result.replicas[index].is_readable) return;
       listings[index] = std::get<StreamNamesReply>(store->query_replica(first_replica + index, StreamNamesRequest{}));
     } catch (const Error& error) {
@@ -187,7 +190,7 @@ GroupVerification verify_remote_group(const RemoteStoreOpener& open_store, std::
 void add_group(const GroupVerification& group, JournalVerification& totals) {
   // If every replica is damaged, then streams may be missing without a trace.
   const bool has_intact_replica = std::ranges::any_of(group.replicas, [](const auto& files) { return !files.damage; });
-  for (const FileCheck& files : group.replicas) {
+  for (const FileVerification& files : group.replicas) {
     if (files.damage)
       (has_intact_replica && !files.is_foreign ? totals.warnings : totals.errors).push_back(*files.damage);
     totals.replica_count += files.is_readable;

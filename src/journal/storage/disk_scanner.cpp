@@ -77,7 +77,8 @@ void DiskScanner::scan_files(const Disk& disk) {
     for (const ManifestEntry& entry : manifest.entries) streams_[entry.stream].manifest_entry = entry;
     manifest_checksum_ = frame->header.checksum;
     manifest_segment_file_size_ = manifest.segment_file_size;
-    if (manifest.has_index && payload_check_ == PayloadCheck::kAfterManifest) index_offset_ = frame->get_end_offset();
+    if (manifest.has_index && payload_verification_ == PayloadVerification::kAfterManifest)
+      index_offset_ = frame->get_end_offset();
   }
   if (index_offset_) return;
   // A replica that restarts from an older disk uses sequence numbers again, so nothing of the former log may remain.
@@ -94,15 +95,16 @@ void DiskScanner::scan_files(const Disk& disk) {
 void DiskScanner::scan_segments(const Disk& disk) {
   // A manifest follows a successful flush of what it covers. The local copy's writers promise nothing before a seal.
   const std::uint64_t file_size =
-      payload_check_ == PayloadCheck::kNone
+      payload_verification_ == PayloadVerification::kNone
           ? disk.get_size(kSegmentFile)
           : disk.find_durable_end(std::max(segment_cursor_.offset, manifest_segment_file_size_));
   while (segment_cursor_.offset < file_size) {
     const std::uint64_t offset = segment_cursor_.offset;
     const std::optional<Frame> frame = read_frame(disk, kSegmentFile, offset);
     if (!frame || frame->get_end_offset() > file_size) return;
-    const bool is_checked = payload_check_ == PayloadCheck::kAll ||
-                            (payload_check_ == PayloadCheck::kAfterManifest && offset >= manifest_segment_file_size_);
+    const bool is_checked =
+        payload_verification_ == PayloadVerification::kAll ||
+        (payload_verification_ == PayloadVerification::kAfterManifest && offset >= manifest_segment_file_size_);
     if (is_checked && !read_payload(disk, kSegmentFile, *frame)) return;
     const auto [update, records_size, identity] = decode_segment_metadata(*frame);
     check_frame_identity(disk, kSegmentFile, identity);
@@ -176,7 +178,7 @@ StreamState DiskScanner::get_segment_state(const std::string& stream) const {
 }
 
 std::optional<std::string> DiskScanner::find_damage(const Disk& disk) const {
-  if (payload_check_ == PayloadCheck::kNone && !is_frame_truncated(disk, segment_cursor_.offset) &&
+  if (payload_verification_ == PayloadVerification::kNone && !is_frame_truncated(disk, segment_cursor_.offset) &&
       !read_frame(disk, kSegmentFile, segment_cursor_.offset)) {
     return fmt::format("{} is damaged at offset {}", disk.get_path(kSegmentFile), segment_cursor_.offset);
   }

@@ -8,7 +8,7 @@
 namespace lomond::journal {
 
 // Selects the payloads whose checksums a scan verifies. It ends at the first frame that it finds damaged.
-enum class PayloadCheck : std::uint8_t {
+enum class PayloadVerification : std::uint8_t {
   kNone,           // For the single local copy, which has no manifest.
   kAfterManifest,  // Those that a power loss can have torn. If the manifest has an index, it replaces the scan.
   kAll,
@@ -19,12 +19,12 @@ void merge_saved_state(StreamState& state, const StreamState& saved);
 
 class DiskScanner {
  public:
-  explicit DiskScanner(PayloadCheck payload_check) : payload_check_(payload_check) {}
+  explicit DiskScanner(PayloadVerification payload_verification) : payload_verification_(payload_verification) {}
 
   // Reads what has been written since the last call.
   void scan_files(const Disk& disk);
   // Forgets everything that has been read.
-  void reset_scan() { *this = DiskScanner(payload_check_); }
+  void reset_scan() { *this = DiskScanner(payload_verification_); }
 
   std::vector<std::string> list_streams() const;
   // Returns the longest intact prefix of the stream's changes.
@@ -69,7 +69,7 @@ class DiskScanner {
   void scan_segments(const Disk& disk);
   void scan_log(const Disk& disk, FileId file);
 
-  PayloadCheck payload_check_;
+  PayloadVerification payload_verification_;
   boost::unordered_flat_map<std::string, ScannedStream> streams_;
   std::vector<Bytes> log_frames_;  // The metadata of those with a LoggedUpdate.
   Cursor segment_cursor_;

@@ -21,7 +21,7 @@ Storage::Storage(Disk& disk, TaskRunner& tasks, StorageLimits limits, std::funct
       log_(disk, tasks, limits.max_blocking_write_size, [this](std::span<const FlushedState> states) {
         for (const FlushedState& state : states) report_flush(state);
       }) {
-  DiskScanner scanner(PayloadCheck::kAll);
+  DiskScanner scanner(PayloadVerification::kAll);
   scanner.scan_files(disk);
   damage_ = scanner.find_damage(disk);
   has_damaged_log_ = damage_ && scanner.find_log_damage(disk);

@@ -139,7 +139,7 @@ bool have_different_build_copies(const SessionPair& sessions) {
   const Path left = locate_build(*sessions[0]);
   const Path right = locate_build(*sessions[1]);
   try {
-    return left.filename() == right.filename() && have_different_surroundings(left, right);
+    return left.filename() == right.filename() && have_different_file_metadata(left, right);
   } catch (const std::exception&) {
     return false;
   }

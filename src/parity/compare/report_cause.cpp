@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kSearchDistance = ReportMismatch::kMaxReportCount;
 
 // A session's reports around the first that can differ.
-struct ReportWindow {
+struct ReportExcerpt {
   std::vector<Report> delivered;
   std::vector<Report> upcoming;
   std::optional<SessionEvent> next_event;  // upcoming[0].
@@ -22,10 +22,10 @@ struct ReportWindow {
   bool has_upcoming(const Report& report) const { return std::ranges::count(upcoming, report) > 0; }
 };
 
-ReportWindow read_window(const SessionScan& session, std::uint64_t report_count) {
-  ReportWindow window;
+ReportExcerpt read_excerpt(const SessionScan& session, std::uint64_t report_count) {
+  ReportExcerpt excerpt;
   if (const Halt* halt = session.get_halt()) {
-    window.is_altered_by_host = has_altered_reply(*halt) && halt->report_count <= report_count;
+    excerpt.is_altered_by_host = has_altered_reply(*halt) && halt->report_count <= report_count;
   }
   const auto source = session.open_records();
   SessionReader reader(*source);
@@ -36,28 +36,28 @@ ReportWindow read_window(const SessionScan& session, std::uint64_t report_count)
     const auto* input = std::get_if<ReportInput>(entry);
     if (input == nullptr) continue;
     if (count++ < report_count) {
-      if (report_count - count < kSearchDistance) window.delivered.push_back(input->report);
+      if (report_count - count < kSearchDistance) excerpt.delivered.push_back(input->report);
       continue;
     }
-    if (window.upcoming.empty()) window.next_event = {*input, input->get_delivery_time(), std::nullopt, count};
-    window.upcoming.push_back(input->report);
+    if (excerpt.upcoming.empty()) excerpt.next_event = {*input, input->get_delivery_time(), std::nullopt, count};
+    excerpt.upcoming.push_back(input->report);
   }
-  return window;
+  return excerpt;
 }
 
-// Returns whether `window` is the other sequence with its next report left out, as far as that report's time.
-bool lacks_next_report(const ReportWindow& window, const ReportWindow& other) {
-  return other.next_event && !window.has_upcoming(other.upcoming[0]) &&
-         std::ranges::all_of(window.upcoming, [&](const Report& report) {
+// Returns whether `excerpt` is the other sequence with its next report left out, as far as that report's time.
+bool lacks_next_report(const ReportExcerpt& excerpt, const ReportExcerpt& other) {
+  return other.next_event && !excerpt.has_upcoming(other.upcoming[0]) &&
+         std::ranges::all_of(excerpt.upcoming, [&](const Report& report) {
            return report.timestamp > other.upcoming[0].timestamp || other.has_upcoming(report);
          });
 }
 
-Finding explain_windows(const Sides<ReportWindow>& windows, const Sides<std::string>& labels) {
+Finding explain_excerpts(const Sides<ReportExcerpt>& excerpts, const Sides<std::string>& labels) {
   const auto describe_next = [&](std::size_t side) {
-    return fmt::format("The report \"{}\"", describe_event(*windows[side].next_event));
+    return fmt::format("The report \"{}\"", describe_event(*excerpts[side].next_event));
   };
-  const auto& [left, right] = windows;
+  const auto& [left, right] = excerpts;
   if (left.next_event && right.next_event && left.upcoming[0] == right.upcoming[0]) {
     const Duration lateness = right.next_event->time - left.next_event->time;
     const std::size_t late = lateness > 0 ? 1 : 0;
@@ -68,7 +68,7 @@ Finding explain_windows(const Sides<ReportWindow>& windows, const Sides<std::str
   // A session halts before delivery if the connection or its host changes a reply. Its other reports are the venue's.
   const Verdict cause = left.is_altered_by_host || right.is_altered_by_host ? Verdict::kAdapter : Verdict::kVenue;
   for (const std::size_t side : {0, 1}) {
-    if (windows[side].next_event && std::ranges::count(windows[side].delivered, windows[side].upcoming[0]) > 0) {
+    if (excerpts[side].next_event && std::ranges::count(excerpts[side].delivered, excerpts[side].upcoming[0]) > 0) {
       return {cause, fmt::format("{} was delivered twice in {}.", describe_next(side), labels[side])};
     }
   }
@@ -77,7 +77,7 @@ Finding explain_windows(const Sides<ReportWindow>& windows, const Sides<std::str
     return {cause, "The same reports were delivered in different orders."};
   }
   for (const std::size_t side : {0, 1}) {
-    if (lacks_next_report(windows[side], windows[1 - side])) {
+    if (lacks_next_report(excerpts[side], excerpts[1 - side])) {
       return {cause, fmt::format("{} is missing in {}, although equal orders arrived at equal times.",
                                  describe_next(1 - side), labels[side])};
     }
@@ -86,11 +86,11 @@ Finding explain_windows(const Sides<ReportWindow>& windows, const Sides<std::str
 }
 
 // `sessions` supplies the two venues' settings.
-Finding explain_windows_and_limits(const Sides<ReportWindow>& windows, const Sides<std::string>& labels,
-                                   const SessionPair& sessions) {
-  Finding finding = explain_windows(windows, labels);
+Finding explain_excerpts_and_limits(const Sides<ReportExcerpt>& excerpts, const Sides<std::string>& labels,
+                                    const SessionPair& sessions) {
+  Finding finding = explain_excerpts(excerpts, labels);
   const bool is_same_report =
-      windows[0].next_event && windows[1].next_event && windows[0].upcoming[0] == windows[1].upcoming[0];
+      excerpts[0].next_event && excerpts[1].next_event && excerpts[0].upcoming[0] == excerpts[1].upcoming[0];
   finding.rules = {Rule::kDelay};
   if (is_same_report) return finding;
   finding.rules = {Rule::kMatching, Rule::kNormalization, Rule::kDelay};
@@ -116,26 +116,28 @@ ReportInput identify_audit_report(const SessionScan& session, ReportInput input)
   return input;
 }
 
-ReportWindow make_audit_window(const SessionScan& session, const ReportMismatch& mismatch, const ReportWindow& saved) {
-  ReportWindow window{.delivered = saved.delivered};
-  std::ranges::transform(mismatch.reports, std::back_inserter(window.upcoming), &ReportInput::report);
-  if (mismatch.reports.empty()) return window;
+ReportExcerpt make_audit_excerpt(const SessionScan& session, const ReportMismatch& mismatch,
+                                 const ReportExcerpt& saved) {
+  ReportExcerpt excerpt{.delivered = saved.delivered};
+  std::ranges::transform(mismatch.reports, std::back_inserter(excerpt.upcoming), &ReportInput::report);
+  if (mismatch.reports.empty()) return excerpt;
   ReportInput next = identify_audit_report(session, mismatch.reports[0]);
   if (session.get_config().has_stamps() && saved.next_event)
     next.delay = std::max<Duration>(1, saved.next_event->time - next.report.timestamp);
-  window.next_event = {next, next.get_delivery_time(), std::nullopt, mismatch.report_count + 1};
-  return window;
+  excerpt.next_event = {next, next.get_delivery_time(), std::nullopt, mismatch.report_count + 1};
+  return excerpt;
 }
 
 }  // namespace
 
 std::optional<Finding> explain_reports(const SessionPair& sessions, std::uint64_t report_count, bool is_report_due) {
-  const Sides<ReportWindow> windows{read_window(*sessions[0], report_count), read_window(*sessions[1], report_count)};
-  const auto& left = windows[0].next_event;
-  const auto& right = windows[1].next_event;
+  const Sides<ReportExcerpt> excerpts{read_excerpt(*sessions[0], report_count),
+                                      read_excerpt(*sessions[1], report_count)};
+  const auto& left = excerpts[0].next_event;
+  const auto& right = excerpts[1].next_event;
   if (left == right || (!is_report_due && !(left && right))) return std::nullopt;
   const Sides<std::string> labels{sessions[0]->label, sessions[1]->label};
-  Finding finding = explain_windows_and_limits(windows, labels, sessions);
+  Finding finding = explain_excerpts_and_limits(excerpts, labels, sessions);
   finding.difference = {.time = std::min(left ? left->time : kNever, right ? right->time : kNever),
                         .labels = labels,
                         .events = {left, right}};
@@ -145,8 +147,8 @@ std::optional<Finding> explain_reports(const SessionPair& sessions, std::uint64_
 std::optional<Finding> explain_audit(const ComparedSession& checked, const SessionScan& settings_owner,
                                      const ReportMismatch& mismatch) {
   const SessionScan& session = checked.session;
-  const ReportWindow saved = read_window(session, mismatch.report_count);
-  const ReportWindow expected = make_audit_window(session, mismatch, saved);
+  const ReportExcerpt saved = read_excerpt(session, mismatch.report_count);
+  const ReportExcerpt expected = make_audit_excerpt(session, mismatch, saved);
   const bool may_be_in_flight = !saved.next_event && !session.is_finished();
   // On the wall clock no delay is too long.
   if (may_be_in_flight && session.get_config().has_stamps()) return std::nullopt;
@@ -168,7 +170,7 @@ std::optional<Finding> explain_audit(const ComparedSession& checked, const Sessi
     difference.time = std::min(difference.time, expected.next_event->time);
   }
   const SessionPair settings{&session, &settings_owner};
-  Finding finding = explain_windows_and_limits(arrange_sides(checked.side, saved, expected), checked.labels, settings);
+  Finding finding = explain_excerpts_and_limits(arrange_sides(checked.side, saved, expected), checked.labels, settings);
   if (&settings_owner != &session && list_venue_changes(settings).empty())
     finding.explanation += have_same_program(settings) ? " The tapes differ." : " The builds of lomond differ.";
   finding.difference = std::move(difference);

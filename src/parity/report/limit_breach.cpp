@@ -32,7 +32,7 @@ std::optional<Timestamp> find_arrival_time(const SessionScan& session, const Ses
 }
 
 // Also completes the event's index and time.
-std::string describe_occasion(Peak::Breach& breach, std::span<const SessionScan> sessions) {
+std::string describe_event_time(Peak::Breach& breach, std::span<const SessionScan> sessions) {
   auto& event = breach.event;
   if (!event) return "at the start";
   const SessionScan& session = *std::ranges::find(sessions, breach.path, &SessionScan::path);
@@ -140,7 +140,7 @@ class LimitChecker {
     LimitBreach breach{{id, *peak.limit, peak.magnitude}, peak.first_breach};
     breach.description =
         fmt::format("{} exceeded {} = {} {}, and peaked at {}{}.", subject, id.key, format_amount(id, *peak.limit),
-                    describe_occasion(*breach.first_breach, sessions_), format_amount(id, peak.magnitude),
+                    describe_event_time(*breach.first_breach, sessions_), format_amount(id, peak.magnitude),
                     peak.magnitude == FillSeries::kMaxNotional ? " or more" : "");
     results_.breaches.push_back(std::move(breach));
   }

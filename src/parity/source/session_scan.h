@@ -28,7 +28,7 @@ struct SessionExposure {
 };
 
 // Tells a later reader of a mostly rising sequence when no smaller value can follow.
-struct SequenceDisorder {
+struct ReorderingBound {
   std::uint64_t max_value = 0;
   std::uint64_t max_descent = 0;  // Of a value below an earlier one.
 
@@ -60,8 +60,8 @@ struct SessionScan {
   std::string damage;              // Why the rest of the stream, or its feed, is unreadable.
   std::uint64_t order_digest = 0;  // Of the order messages, without their times.
   FillSeries fills;
-  SequenceDisorder fill_ids;  // Of the delivered fills: their orders' identifiers, and their venue times.
-  SequenceDisorder fill_times;
+  ReorderingBound fill_ids;  // Of the delivered fills: their orders' identifiers, and their venue times.
+  ReorderingBound fill_times;
   std::uint64_t accepted_order_count = 0;
   Peak rejects;  // Only a scan with limits finds its breach.
   std::optional<SessionEvent> first_reject;

@@ -99,7 +99,7 @@ bool RunReader::is_feed_sealed(const SymbolSelection& selection) const {
   // Callers that need the same partitions divide them, instead of waiting for each other at every one.
   const std::size_t thread_count = location_.is_journal_remote ? kRemoteFeedCheckThreadCount : kFeedCheckThreadCount;
   run_in_parallel(unread_partitions.size(), thread_count, [&](std::size_t index) {
-    FeedCheck& check = partition_checks_[unread_partitions[index]];
+    FeedVerification& check = partition_checks_[unread_partitions[index]];
     if (!check.is_started) read_feed_stream(check, get_chunk_stream(unread_partitions[index]));
   });
   return std::ranges::all_of(partitions, [&](PartitionId partition) {
@@ -146,7 +146,7 @@ void RunReader::add_manifest(const SliceManifest& manifest) const {
   }
 }
 
-void RunReader::read_feed_stream(FeedCheck& check, const std::string& stream) const {
+void RunReader::read_feed_stream(FeedVerification& check, const std::string& stream) const {
   std::call_once(check.once, [&] {
     check.is_started = true;
     try {
@@ -164,7 +164,7 @@ void RunReader::read_feed_stream(FeedCheck& check, const std::string& stream) co
   });
 }
 
-bool RunReader::check_feed_stream(FeedCheck& check, const std::string& stream) const {
+bool RunReader::check_feed_stream(FeedVerification& check, const std::string& stream) const {
   read_feed_stream(check, stream);
   if (!check.error.empty()) throw Error("{}", check.error);
   return check.is_sealed;

@@ -85,7 +85,7 @@ class RunReader {
   void check_tape_hash() const;
 
  private:
-  struct FeedCheck {
+  struct FeedVerification {
     std::once_flag once;
     std::atomic<bool> is_started = false;
     bool is_sealed = false;
@@ -93,9 +93,9 @@ class RunReader {
   };
 
   // Returns when `check` has its result.
-  void read_feed_stream(FeedCheck& check, const std::string& stream) const;
+  void read_feed_stream(FeedVerification& check, const std::string& stream) const;
   // Returns whether the stream is sealed. Throws Error if it is damaged.
-  bool check_feed_stream(FeedCheck& check, const std::string& stream) const;
+  bool check_feed_stream(FeedVerification& check, const std::string& stream) const;
   void add_manifest(const SliceManifest& manifest) const;
 
   RunContents contents_;
@@ -109,8 +109,8 @@ class RunReader {
   mutable std::map<std::thread::id, std::unique_ptr<JournalStore>> stores_;
   mutable std::mutex tape_hash_mutex_;
   mutable std::optional<std::uint64_t> tape_hash_;
-  mutable FeedCheck manifest_check_;
-  mutable std::array<FeedCheck, kPartitionCount> partition_checks_;
+  mutable FeedVerification manifest_check_;
+  mutable std::array<FeedVerification, kPartitionCount> partition_checks_;
   mutable Catalog catalog_;
   mutable std::uint64_t feed_digest_ = 0;
   mutable PartitionSet used_partitions_;  // The others have no stream.

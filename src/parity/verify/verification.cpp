@@ -30,7 +30,7 @@ void verify_feed(const RunReader& run, std::size_t task_index, std::size_t task_
 }
 
 // A session whose events are checked, and the streams of all sessions that are equivalent to it.
-struct SessionCheck {
+struct SessionVerification {
   SessionScan session;
   std::vector<std::string> streams;
   std::string violation;
@@ -61,11 +61,11 @@ SessionAudit audit_with_shared_feed(const SessionScan& session, std::unique_ptr<
   }
 }
 
-void audit_sessions(const RunReader& run, std::vector<std::vector<SessionCheck>>& checks_by_strategy) {
+void audit_sessions(const RunReader& run, std::vector<std::vector<SessionVerification>>& checks_by_strategy) {
   std::vector<const SessionScan*> sessions;
   std::vector<std::string*> violations;
-  for (std::vector<SessionCheck>& checks : checks_by_strategy) {
-    for (SessionCheck& check : checks) {
+  for (std::vector<SessionVerification>& checks : checks_by_strategy) {
+    for (SessionVerification& check : checks) {
       if (!check.violation.empty()) continue;
       sessions.push_back(&check.session);
       violations.push_back(&check.violation);
@@ -91,10 +91,10 @@ void run_check(std::string_view subject, Verification& result, const std::functi
 }
 
 // Runs the checks that need no feed events.
-std::vector<SessionCheck> verify_strategy(const RunReader& run, const std::string& name, Verification& result) {
+std::vector<SessionVerification> verify_strategy(const RunReader& run, const std::string& name, Verification& result) {
   std::vector<std::string> paths = run.get_contents().paths;
   paths.insert(paths.end(), {get_second_simulation_path("live"), get_second_simulation_path("sim")});
-  std::vector<SessionCheck> checks;
+  std::vector<SessionVerification> checks;
   for (const std::string& path : paths) {
     run_check(get_session_stream(path, name), result, [&] {
       SessionScan session = scan_session(run, path, name);
@@ -131,7 +131,7 @@ Verification verify_run(const RunReader& run) {
   const std::vector<std::string>& names = run.get_contents().strategy_names;
   const std::size_t core_count = get_core_count();
   std::vector<Verification> results(names.size() + core_count);
-  std::vector<std::vector<SessionCheck>> checks(names.size());
+  std::vector<std::vector<SessionVerification>> checks(names.size());
   run_in_parallel(results.size(), core_count, [&](std::size_t index) {
     if (index < names.size()) {
       checks[index] = verify_strategy(run, names[index], results[index]);

@@ -32,9 +32,9 @@ std::shared_ptr<const SharedSlice> EngineCopy::move_session(std::optional<Window
   if (previous && (!membership || membership->window_index != previous->window_index))
     copies_[previous->window_index]->follow_window();
   if (!membership) return nullptr;
-  std::unique_ptr<WindowCopy>& copy = copies_[membership->window_index];
+  std::unique_ptr<WindowImages>& copy = copies_[membership->window_index];
   if (!copy)
-    copy = std::make_unique<WindowCopy>(directory_, catalog_, windows_[membership->window_index], reloader_, mutex_);
+    copy = std::make_unique<WindowImages>(directory_, catalog_, windows_[membership->window_index], reloader_, mutex_);
   copy->follow_window();
   return copy->find_slice(membership->position.slice_index);
 }

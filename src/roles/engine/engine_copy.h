@@ -3,7 +3,7 @@
 // See journal/decisions/gateway-copies.md.
 #pragma once
 
-#include "roles/engine/window_copy.h"
+#include "roles/engine/window_images.h"
 
 namespace lomond {
 
@@ -32,7 +32,7 @@ class EngineCopy {
   std::mutex mutex_;  // Guards the remaining members.
   Catalog catalog_;
   CopyWindows windows_;
-  std::array<std::unique_ptr<WindowCopy>, kMaxCopyWindowCount> copies_;  // Null until the window's first session.
+  std::array<std::unique_ptr<WindowImages>, kMaxCopyWindowCount> copies_;  // Null until the window's first session.
 };
 
 }  // namespace lomond

@@ -35,7 +35,7 @@ class FailureTracker {
   CallId fatal_call_ = CallMonitor::kNoCall;
   HaltCause fatal_cause_ = HaltCause::kStrategyFailure;
   std::string fatal_reason_;
-  CallMonitor::CheckRecord fatal_check_;
+  CallMonitor::FailedCheckRecord fatal_check_;
   std::optional<std::string> suspension_;
   bool needs_real_clock_ = false;
   // The highest at any kill.

@@ -53,9 +53,9 @@ class PredictionImporter {
            !earlier.has_mixed_builds && spec_.get_clock_config().end_time == earlier.spec.get_clock_config().end_time;
   }
 
-  bool has_same_surroundings(const StrategyConfig& strategy) const {
-    return !have_different_surroundings(Path(context_.get_launch().directory) / "builds" / strategy.build,
-                                        earlier_run_->get_builds_directory() / strategy.build);
+  bool has_same_file_metadata(const StrategyConfig& strategy) const {
+    return !have_different_file_metadata(Path(context_.get_launch().directory) / "builds" / strategy.build,
+                                         earlier_run_->get_builds_directory() / strategy.build);
   }
 
   void copy_orders(JournalStore& earlier_journal, const std::string& stream, const SessionConfig& config,
@@ -66,7 +66,7 @@ class PredictionImporter {
     std::uint64_t block_count = 0;
     // The saved blocks may come from another directory, with which the run started.
     const bool is_reproducible = saved_count == 0 && header && header->config == config &&
-                                 has_same_feed_and_program() && has_same_surroundings(config.strategy);
+                                 has_same_feed_and_program() && has_same_file_metadata(config.strategy);
     PredictionWriter writer(is_reproducible, [&](ByteSpan block) {
       if (++block_count > saved_count) sink.append_record(block);
     });

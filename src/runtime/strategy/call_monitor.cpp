@@ -25,19 +25,19 @@ std::string describe_call(CallId call) {
   return "none of the strategy's calls";
 }
 
-CallMonitor::CheckRecord CallMonitor::CheckRecord::from_output(CallId call, const Output& output) {
+CallMonitor::FailedCheckRecord CallMonitor::FailedCheckRecord::from_output(CallId call, const Output& output) {
   const auto& check = std::get<FailedCheck>(output.command);
-  CheckRecord record{.call = call,
-                     .input_count = output.input_count,
-                     .time = output.time,
-                     .symbol = check.symbol,
-                     .believed_position = check.believed_position,
-                     .actual_position = check.actual_position};
+  FailedCheckRecord record{.call = call,
+                           .input_count = output.input_count,
+                           .time = output.time,
+                           .symbol = check.symbol,
+                           .believed_position = check.believed_position,
+                           .actual_position = check.actual_position};
   record.name_size = check.name.copy(record.name.data(), record.name.size());
   return record;
 }
 
-Output CallMonitor::CheckRecord::to_output() const {
+Output CallMonitor::FailedCheckRecord::to_output() const {
   return {input_count, time, FailedCheck{std::string(get_name()), symbol, believed_position, actual_position}};
 }
 

@@ -39,7 +39,7 @@ struct CallMonitor {
   static constexpr CallId kFirstCall = UINT64_MAX - 1;  // As the fatal call: no code of the strategy may run.
 
   // The Output of a FailedCheck without pointers, so that it outlasts a crash or a hang of the call that made it.
-  struct CheckRecord {
+  struct FailedCheckRecord {
     CallId call = kNoCall;
     std::uint64_t input_count = 0;
     Timestamp time = 0;
@@ -49,7 +49,7 @@ struct CallMonitor {
     Quantity believed_position = 0;
     Quantity actual_position = 0;
 
-    static CheckRecord from_output(CallId call, const Output& output);
+    static FailedCheckRecord from_output(CallId call, const Output& output);
     Output to_output() const;
     std::string_view get_name() const { return {name.data(), std::min(name_size, name.size())}; }
   };
@@ -89,8 +89,8 @@ struct CallMonitor {
   // An unused file of the process; see has_closed_descriptor.
   std::atomic<int> sentinel_descriptor = -1;
   std::atomic<std::uint64_t> sentinel_inode = 0;
-  int check_descriptor = -1;  // An inherited file with a CheckRecord, which receives this process's failed check.
-  CheckRecord failed_check;   // The session's first, if an earlier process made it.
+  int check_descriptor = -1;  // An inherited file with a FailedCheckRecord, which receives this process's failed check.
+  FailedCheckRecord failed_check;  // The session's first, if an earlier process made it.
 };
 
 }  // namespace lomond

@@ -22,7 +22,7 @@ namespace {
 
 constinit std::atomic<CallMonitor*> recording_monitor = nullptr;
 constinit pid_t recording_pid = 0;
-constinit CallMonitor::CheckRecord* protected_check = nullptr;
+constinit CallMonitor::FailedCheckRecord* protected_check = nullptr;
 
 // Lomond's code in the process gets these errors only after the strategy has closed or leaked descriptors.
 bool is_descriptor_error(std::string_view message) {
@@ -60,7 +60,7 @@ void run_with_error_recording(CallMonitor& monitor, const std::function<void()>&
   monitor.sentinel_inode = status.st_ino;
   monitor.sentinel_descriptor = sentinel.get();
   static const SharedMapping check_page(FileDescriptor(monitor.check_descriptor).get(), true);
-  protected_check = check_page.get_data<CallMonitor::CheckRecord>();
+  protected_check = check_page.get_data<CallMonitor::FailedCheckRecord>();
   set_check_protection(PROT_READ);
   recording_pid = getpid();
   set_recording_monitor(&monitor);
@@ -77,10 +77,10 @@ void run_with_error_recording(CallMonitor& monitor, const std::function<void()>&
   set_recording_monitor(nullptr);
 }
 
-void record_failed_check(const CallMonitor::CheckRecord& check) {
+void record_failed_check(const CallMonitor::FailedCheckRecord& check) {
   if (protected_check == nullptr || !set_check_protection(PROT_READ | PROT_WRITE)) return;
   // The process can be killed during the copy, so `call` validates the record only afterwards.
-  CallMonitor::CheckRecord values = check;
+  CallMonitor::FailedCheckRecord values = check;
   values.call = CallMonitor::kNoCall;
   *protected_check = values;
   std::atomic_signal_fence(std::memory_order_release);

@@ -22,7 +22,7 @@ void record_infrastructure_error(const std::exception& error);
 
 // Passes a failed check to the parent, if run_with_error_recording is active. Its memory is read-only at all other
 // times, so that no stray write erases it.
-void record_failed_check(const CallMonitor::CheckRecord& check);
+void record_failed_check(const CallMonitor::FailedCheckRecord& check);
 
 // Returns whether the strategy has closed a descriptor of Lomond, also if it has reused the number. Of direct system
 // calls, this notices those that close the sentinel, which is an unused file that run_with_error_recording opens.

@@ -129,7 +129,7 @@ StrategyRunner::StrategyRunner(const SessionHeader& header, std::unique_ptr<Stra
       first_live_key_(header.config.strategy.start_time > 0 ? get_last_key_at(header.config.strategy.start_time) + 1
                                                             : 0) {
   context_.set_failed_check_handler([&monitor](const Output& check) {
-    record_failed_check(CallMonitor::CheckRecord::from_output(monitor.current_call, check));
+    record_failed_check(CallMonitor::FailedCheckRecord::from_output(monitor.current_call, check));
   });
 }
 
@@ -168,7 +168,7 @@ void StrategyRunner::throw_earlier_failure(const Input& input) {
 
 // This process omits the fatal call, so it takes that call's failed check from an earlier process.
 void StrategyRunner::restore_fatal_check() {
-  const CallMonitor::CheckRecord check = monitor_.failed_check;
+  const CallMonitor::FailedCheckRecord check = monitor_.failed_check;
   if (check.call == monitor_.fatal_call)
     context_.add_failed_check(check.get_name(), check.symbol, check.believed_position, check.actual_position);
 }

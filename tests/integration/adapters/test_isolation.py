@@ -257,9 +257,9 @@ OVERWRITING_STRATEGY = """
 
 @each_command
 def test_overwritten_shared_memory_halts_only_that_strategy(tmp_path, tape, command):
-    sequels = {"crash": "os.abort()", "exit": "os._exit(0)", "hang": "time.sleep(3600)"}
-    bodies = {f"{name}_{value}": OVERWRITING_STRATEGY.format(value, sequel)
-              for name, sequel in sequels.items() for value in (0, 1, 255)}
+    endings = {"crash": "os.abort()", "exit": "os._exit(0)", "hang": "time.sleep(3600)"}
+    bodies = {f"{name}_{value}": OVERWRITING_STRATEGY.format(value, ending)
+              for name, ending in endings.items() for value in (0, 1, 255)}
     halts, _ = run_strategies(tmp_path, tape, command, bodies)
     assert all(halt["cause"] == "strategy_failure" and "overwrote memory" in halt["reason"] for halt in halts.values())
     if command == "run":

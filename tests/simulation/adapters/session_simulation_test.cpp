@@ -10,8 +10,8 @@
 #include "runtime/stream/halt_error.h"
 #include "tape/generator/tape_generator.h"
 #include "tests/simulation/adapters/altered_predictions.h"
-#include "tests/simulation/adapters/chaotic_strategy.h"
 #include "tests/simulation/adapters/faulty_venues.h"
+#include "tests/simulation/adapters/random_strategy.h"
 #include "tests/simulation/adapters/stamp_driver.h"
 #include "tests/support/memory_store.h"
 #include "tests/support/seeds.h"
@@ -260,7 +260,7 @@ class Simulation {
     const auto count_input = [this, stream](bool is_saved) {
       unsaved_input_count += stream == "faulty" && !is_saved ? 1 : 0;
     };
-    const ChaoticStrategy::InputObserver observer{
+    const RandomStrategy::InputObserver observer{
         [=, this](std::uint64_t index, const OrderEvent& event, Timestamp clock_time) {
           count_input(faulty_store_.is_report_saved(index, event, clock_time - config_.environment.clock_offset,
                                                     config_.environment.has_compute_delay() ? kMaxDelay : 0));
@@ -269,7 +269,7 @@ class Simulation {
         [this](TimerId id, Timestamp deadline, Duration period) { timers_[id] = {id, deadline, period}; }};
     return {.header = {config_},
             .stream = stream,
-            .create_strategy = [observer] { return std::make_unique<ChaoticStrategy>(observer); },
+            .create_strategy = [observer] { return std::make_unique<RandomStrategy>(observer); },
             .checkpoint_slices = static_cast<std::uint32_t>(random_.draw_below(4))};
   }
 

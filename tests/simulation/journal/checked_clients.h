@@ -174,7 +174,7 @@ class CheckedDiskReader {
  public:
   explicit CheckedDiskReader(const SimulatedCluster& cluster) {
     for (const ReplicaNode& replica : cluster.replicas) {
-      group_.push_back({{}, DiskScanner(PayloadCheck::kAfterManifest), {}, replica.disk});
+      group_.push_back({{}, DiskScanner(PayloadVerification::kAfterManifest), {}, replica.disk});
     }
   }
 

@@ -233,7 +233,7 @@ TEST(ScenarioTest, KeepsCommitsWhenPowerFailsInEachFileOperation) {
       replica.start();
       replica.crash();
 
-      DiskScanner scanner(PayloadCheck::kAll);
+      DiskScanner scanner(PayloadVerification::kAll);
       scanner.scan_files(*replica.disk);
       SCOPED_TRACE(fmt::format("variant={} change_index={}", variant, change_index));
       EXPECT_EQ(scanner.find_damage(*replica.disk), std::nullopt);
@@ -337,7 +337,7 @@ TEST(SalvageTest, ReportsARecordThatEveryReplicaHasLostAndKeepsItsSuccessors) {
 
 // A replica that has lost its disk copies the same records again, in any order of streams.
 TEST(DiskScannerTest, DetectsARewrittenFileThatEndsWithTheSameUpdate) {
-  DiskScanner scanner(PayloadCheck::kAfterManifest);
+  DiskScanner scanner(PayloadVerification::kAfterManifest);
   for (const auto& names : {std::array{"a", "b", "c"}, std::array{"b", "a", "c"}}) {
     SimulatedDisk disk(0);
     std::uint64_t checksum = 0;

@@ -88,7 +88,7 @@ void LoadMeter::take_sample() {
   ++sample_count_;
   // A moving average shows an overload before the period ends.
   load_.event_delay += (now - sample_due_time_ - load_.event_delay) / kDelaySampleCount;
-  if (now - sample_due_time_ <= kMaxPunctualDelay) ++punctual_sample_count_;
+  if (now - sample_due_time_ <= kMaxOnTimeDelay) ++on_time_sample_count_;
   if (now - period_start_time_ >= kLoadPeriod) finish_period(now);
   const Duration interval =
       kMinLoadSampleInterval + static_cast<Duration>(random_.draw_below(kLoadSampleIntervalRange));
@@ -103,9 +103,9 @@ void LoadMeter::finish_period(Timestamp now) {
   load_.packet_rate = (packet_count_ - previous_packet_count) * kSecond / elapsed;
   const Duration previous_cpu_time = std::exchange(own_cpu_time_, read_own_cpu_time_());
   const double own_share = static_cast<double>(own_cpu_time_ - previous_cpu_time) / (core_count_ * elapsed);
-  const double punctual_share =
-      static_cast<double>(std::exchange(punctual_sample_count_, 0)) / std::exchange(sample_count_, 0);
-  load_.idle_share = std::max(0.0, idle_meter_.measure_idle_share(read_core_times(cores_)) - (1 - punctual_share));
+  const double on_time_share =
+      static_cast<double>(std::exchange(on_time_sample_count_, 0)) / std::exchange(sample_count_, 0);
+  load_.idle_share = std::max(0.0, idle_meter_.measure_idle_share(read_core_times(cores_)) - (1 - on_time_share));
   // The CPU time falls when the agent forgets a run.
   if (!std::exchange(has_uncounted_work_, false) && own_share >= 0)
     load_.available_share = std::min(1.0, own_share + load_.idle_share);

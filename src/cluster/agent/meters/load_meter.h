@@ -36,7 +36,7 @@ class LoadMeter {
   Duration own_cpu_time_ = 0;  // At period_start_time_.
   Timestamp sample_due_time_ = period_start_time_;
   int sample_count_ = 0;
-  int punctual_sample_count_ = 0;
+  int on_time_sample_count_ = 0;
   bool has_uncounted_work_ = false;
   double packet_count_;  // At period_start_time_.
   Timer sample_timer_;

@@ -7,7 +7,7 @@
 
 namespace lomond {
 namespace {
-constexpr Duration kMaxStandstill = 3 * kSecond;
+constexpr Duration kMaxStallDuration = 3 * kSecond;
 }  // namespace
 
 void PaceMeter::add_status(NodeIndex host, const std::vector<SessionMode>& modes, const NodeStatus& status,
@@ -26,7 +26,7 @@ void PaceMeter::add_status(NodeIndex host, const std::vector<SessionMode>& modes
 std::optional<double> PaceMeter::find_slowest_position(Timestamp now) {
   std::optional<double> slowest;
   for (const auto& [key, position] : positions_) {
-    if (now - position.change_time <= kMaxStandstill)
+    if (now - position.change_time <= kMaxStallDuration)
       slowest = std::min(position.value, slowest.value_or(position.value));
   }
   return slowest;

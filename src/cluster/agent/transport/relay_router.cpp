@@ -117,11 +117,11 @@ void RelayRouter::RelayClient::handle_reply(ByteSpan frame) {
   if (has_failed_) return;
   round_trip_ = std::min(round_trip_, get_monotonic_time() - batch->echo_time);
   // A slow link of the relay delays both legs, and must not make its whole block look slow.
-  const Duration detour = 2 * get_round_trip() - router_.compute_median_round_trip();
+  const Duration extra_delay = 2 * get_round_trip() - router_.compute_median_round_trip();
   for (const CircuitEvent& event : batch->events) {
     if (!circuits_.contains(event.circuit)) continue;
     Circuit& circuit = *circuits_.at(event.circuit);
-    circuit.handle_event(event, event.hold_time + (circuit.get_endpoint() == endpoint_ ? 0 : detour));
+    circuit.handle_event(event, event.hold_time + (circuit.get_endpoint() == endpoint_ ? 0 : extra_delay));
   }
 }
 

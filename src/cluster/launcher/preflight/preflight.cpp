@@ -36,7 +36,7 @@ constexpr std::size_t kMaxWaitingCheckCount = 64;
 // A check ends at the second crash or timeout, like a session, or after this many attempts.
 constexpr int kMaxCheckAttemptCount = 8;
 
-struct CheckRequest {
+struct PreflightRequest {
   StrategyConfig config;  // Its build is the original file.
   std::vector<Bytes> shared_inputs;
   LoadTrace earlier_trace;  // It has the globs of `files`.
@@ -89,13 +89,13 @@ void update_trace(StrategySpec& strategy, LoadTrace trace, const LoadTrace& repo
 }
 
 // Runs one constructor in a child process.
-class ConstructorCheck {
+class ConstructorPreflight {
  public:
-  ConstructorCheck(EventLoop& loop, StrategyLimits limits, StrategySpec& strategy, ConstructorResult& result,
-                   ProcessTemplate* process_template)
+  ConstructorPreflight(EventLoop& loop, StrategyLimits limits, StrategySpec& strategy, ConstructorResult& result,
+                       ProcessTemplate* process_template)
       : process_(loop, *monitor_, limits, [](const std::string&) {}) {
-    CheckRequest request{strategy.sim.strategy, export_shared_inputs(list_shared_inputs(strategy.sim.strategy)),
-                         strategy.loaded_paths};
+    PreflightRequest request{strategy.sim.strategy, export_shared_inputs(list_shared_inputs(strategy.sim.strategy)),
+                             strategy.loaded_paths};
     request.config.build = strategy.build_path;
     const Path entry_path = get_entry_path(strategy.build_path, request.config.kind == StrategyKind::kPython);
     ChildOptions options{{"internal-check", request.config.name},
@@ -152,11 +152,11 @@ void run_constructors(RunSpec& spec, const std::vector<std::size_t>& indices, st
     ProcessTemplate& result = templates.get_template("check", config, first->second->library_imports);
     return result.is_prepared() ? &result : nullptr;
   };
-  std::list<ConstructorCheck> checks;
+  std::list<ConstructorPreflight> checks;
   std::size_t waiting_count = 0;
   Timer limit_check(loop, [&] {
     waiting_count = 0;
-    for (ConstructorCheck& check : checks) {
+    for (ConstructorPreflight& check : checks) {
       StrategyProcess& process = check.get_process();
       process.enforce_limits();
       if (process.is_running() && !read_call_activity(process.get_pid()).is_runnable) ++waiting_count;
@@ -165,7 +165,7 @@ void run_constructors(RunSpec& spec, const std::vector<std::size_t>& indices, st
   limit_check.schedule_periodic(HangDetector::kCheckInterval);
   const auto handle_events = [&] {
     loop.run_once();
-    checks.remove_if([](ConstructorCheck& check) { return !check.get_process().is_running(); });
+    checks.remove_if([](ConstructorPreflight& check) { return !check.get_process().is_running(); });
   };
   for (const std::size_t index : indices) {
     StrategySpec& strategy = spec.strategies[index];
@@ -345,7 +345,7 @@ void run_check_template_process() {
 
 void run_strategy_check_process() {
   configure_strategy_process();
-  const auto request = decode_value<CheckRequest>(to_bytes(read_all(STDIN_FILENO)));
+  const auto request = decode_value<PreflightRequest>(to_bytes(read_all(STDIN_FILENO)));
   import_shared_inputs(request.shared_inputs);
   const SharedPage<CallMonitor> page{FileDescriptor(kCheckMonitorDescriptor)};
   CallMonitor& monitor = *page;

@@ -20,7 +20,7 @@ bool has_stateless_node(const RunSnapshot& run, MachineIndex machine) {
 }
 
 // Nobody waits for a replica while both its peers serve.
-bool is_dispensable(const RunSnapshot& run, NodeIndex index) {
+bool is_redundant(const RunSnapshot& run, NodeIndex index) {
   return index < count_replicas(run.plan.setup) &&
          std::ranges::all_of(
              get_peers(index),
@@ -36,7 +36,7 @@ std::optional<Bottleneck> find_silent_machine(const RunSnapshot& run) {
     const NodeSpec& spec = run.configuration.get_spec(run.plan.setup, index);
     const bool lacks_tape = spec.role == Role::kSequencer && run.nodes[index]->health.has_failed();
     if (lacks_tape) return Bottleneck{"machine", "a machine with the tape"};
-    if (!is_on_silent_machine(run, index) || is_dispensable(run, index)) continue;
+    if (!is_on_silent_machine(run, index) || is_redundant(run, index)) continue;
     return Bottleneck{"machine",
                       fmt::format("machine {}, which has {} and does not answer", get_machine_of_node(run, index),
                                   spec.role == Role::kSequencer ? "the tape" : spec.name)};
@@ -48,7 +48,7 @@ std::optional<Bottleneck> find_broken_link(const RunSnapshot& run) {
   for (const BrokenLink& link : run.broken_links) {
     const bool is_current =
         link.server < run.nodes.size() && run.configuration.nodes[link.server].number == link.server_assignment;
-    if (is_current && has_stateless_node(run, link.client) && !is_dispensable(run, link.server))
+    if (is_current && has_stateless_node(run, link.client) && !is_redundant(run, link.server))
       return Bottleneck{"link", describe_link(run.plan.setup, run.configuration, link)};
   }
   return std::nullopt;
@@ -64,7 +64,7 @@ std::optional<Bottleneck> describe_wait(const RunSnapshot& run, NodeIndex index,
     return Bottleneck{"strategy", fmt::format("strategy {}, in one call for {} s", wait.name,
                                               (wait.duration + kSecond / 2) / kSecond)};
   if (wait.kind == WaitKind::kDisk) {
-    if (is_dispensable(run, index)) return std::nullopt;
+    if (is_redundant(run, index)) return std::nullopt;
     return Bottleneck{"disk",
                       fmt::format("the disk of {} on {}", run.configuration.get_spec(run.plan.setup, index).name,
                                   get_machine_of_node(run, index))};
@@ -76,8 +76,7 @@ std::optional<Bottleneck> describe_wait(const RunSnapshot& run, NodeIndex index,
     return other.peer != wait.peer && other.peer != Endpoint{} &&
            run.plan.find_node(run.configuration, other.peer).value_or(kMaxNodeCount) / kGroupSize == *peer / kGroupSize;
   };
-  if (is_dispensable(run, *peer) && std::ranges::none_of(run.nodes[index]->waits, is_in_same_group))
-    return std::nullopt;
+  if (is_redundant(run, *peer) && std::ranges::none_of(run.nodes[index]->waits, is_in_same_group)) return std::nullopt;
   return describe_awaited_node(run, *peer);
 }
 

@@ -142,7 +142,7 @@ bool RunTracker::are_nodes_ready() const {
   // Two replicas are a quorum, so the third is awaited only during an undisturbed start, and only briefly,
   // because it may be copying the whole journal.
   constexpr Duration kMaxReplicaDelay = kSecond;
-  const auto is_dispensable = [this](NodeIndex replica) {
+  const auto is_redundant = [this](NodeIndex replica) {
     const auto is_ready = [this](NodeIndex peer) { return get_node(peer).health.state == NodeState::kReady; };
     const bool is_disturbed = configuration_.nodes[replica].number % kAssignmentsPerLaunch != 0 ||
                               get_node(replica).restart_count > 0 ||
@@ -154,7 +154,7 @@ bool RunTracker::are_nodes_ready() const {
   const std::size_t replica_count = count_replicas(plan_.setup);
   for (NodeIndex index = 0; index < configuration_.nodes.size(); ++index) {
     const NodeAssignment& node = configuration_.nodes[index];
-    if (index < replica_count && is_dispensable(index)) continue;
+    if (index < replica_count && is_redundant(index)) continue;
     if (node.machine != kNoMachine && !is_lost(index) &&
         (!node.ports || get_node(index).health.state == NodeState::kStarting))
       return false;

@@ -99,7 +99,7 @@ class RandomDeployment {
       if (is_repaired) throw SimulationViolation("a command fails on a repaired cluster: {}", deployment_.failure);
       deployment_.run_for(static_cast<Duration>(random_.draw_below(5 * kSecond)));
     }
-    deployment_.check_aftermath();
+    deployment_.check_final_state();
     return situations;
   }
 
@@ -473,7 +473,7 @@ TEST_F(ControlPlaneTest, ThousandMachinesSurviveLossesDeparturesAndADeadLauncher
   ASSERT_EQ(deployment.run_command(), Outcome::kKilled);
   deployment.run_for(2 * kSecond);
   ASSERT_EQ(deployment.run_command(), Outcome::kFinished) << deployment.failure;
-  deployment.check_aftermath();
+  deployment.check_final_state();
   const Configuration& last = deployment.configuration;
   EXPECT_EQ(get_launch_number(last.version), 1);
   EXPECT_EQ(last.counters.controller_changes, 1);

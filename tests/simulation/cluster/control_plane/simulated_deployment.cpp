@@ -166,7 +166,7 @@ void SimulatedDeployment::launch_run() {
                                                 choice, !abandoned_disks.empty());
   attachment_count += layout.running_launch != 0 ? 1 : 0;
   layout.settings = settings;
-  layout.check_replica_files = [](NodeIndex) { return journal::FileCheck(); };
+  layout.check_replica_files = [](NodeIndex) { return journal::FileVerification(); };
   const RunArchive archive =
       RunArchive::create_or_resume(get_path("output"), RunKind::kParity, spec,
                                    layout.tape ? layout.tape : std::make_shared<TapeFile>(spec.tape_path),
@@ -229,7 +229,7 @@ std::unique_ptr<MachineMonitor> SimulatedDeployment::start_monitor(EventLoop&, s
   return std::make_unique<SimulatedMonitor>(run, agents.at(network.get_current_host().address - kFirstMachineAddress));
 }
 
-void SimulatedDeployment::check_aftermath() {
+void SimulatedDeployment::check_final_state() {
   const Timestamp deadline =
       network.get_time() +
       2 * ControlTimeouts{RunArchive(get_path("output")).get_spec().cluster.failure_timeout}.get_long_timeout();

@@ -31,7 +31,7 @@ class SimulatedDeployment final : Platform {
   Outcome run_command();
   void run_for(Duration duration);
   // Throws SimulationViolation if the machines keep anything running after the run, or the output is wrong.
-  void check_aftermath();
+  void check_final_state();
 
   void kill_launcher() { is_launcher_killed_ = true; }
   void interrupt_launcher();

@@ -45,7 +45,7 @@ class RemoteDirectoryStoreTest : public testing::Test {
   void shut_down_replicas() {
     const Path stale_copy = directory.get_path() / "stale";
     std::filesystem::copy(replicas.get_directory(0), stale_copy);
-    ReplicaDirectory replica{replicas.get_directory(2), DiskScanner(PayloadCheck::kAfterManifest)};
+    ReplicaDirectory replica{replicas.get_directory(2), DiskScanner(PayloadVerification::kAfterManifest)};
     for (;;) {
       replicas.stop_all(SIGTERM);
       replica.scan_files();
@@ -165,7 +165,7 @@ TEST_F(RemoteDirectoryStoreTest, TwoRestoredBackupsDoNotHideTheCompleteCopy) {
   replicas.stop_all(SIGTERM);
   bool has_complete_copy = false;
   for (const int index : {0, 1, 2}) {
-    ReplicaDirectory replica{replicas.get_directory(index), DiskScanner(PayloadCheck::kAfterManifest)};
+    ReplicaDirectory replica{replicas.get_directory(index), DiskScanner(PayloadVerification::kAfterManifest)};
     replica.scan_files();
     if (!replica.load_stream("open").state.is_sealed() || std::exchange(has_complete_copy, true)) {
       std::filesystem::remove_all(replica.path);

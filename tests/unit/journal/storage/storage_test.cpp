@@ -51,7 +51,7 @@ TEST(StorageTest, ReadersFindStreamsAfterAShutdownWithoutAny) {
   Storage storage(disk, tasks, {});
   storage.save_stream(storage.add_stream(StreamLog("a")));
   storage.flush_changes();
-  DiskScanner scanner(PayloadCheck::kAfterManifest);
+  DiskScanner scanner(PayloadVerification::kAfterManifest);
   scanner.scan_files(disk);
   EXPECT_EQ(scanner.list_streams(), std::vector<std::string>{"a"});
 }

@@ -9,7 +9,7 @@
 
 namespace lomond {
 
-class ChaoticStrategy final : public Strategy {
+class RandomStrategy final : public Strategy {
  public:
   struct InputObserver {
     std::function<void(std::uint64_t report_index, const OrderEvent& event, Timestamp clock_time)> on_report;
@@ -17,7 +17,7 @@ class ChaoticStrategy final : public Strategy {
     std::function<void(TimerId timer_id, Timestamp deadline, Duration period)> on_set_timer;
   };
 
-  explicit ChaoticStrategy(InputObserver observer) : observer_(std::move(observer)) {}
+  explicit RandomStrategy(InputObserver observer) : observer_(std::move(observer)) {}
 
   void on_start(StrategyContext& context) override {
     context.subscribe_depth();

@@ -19,7 +19,7 @@ class SharedSlice {
   }
 
  private:
-  friend class WindowCopy;
+  friend class WindowImages;
 
   struct Entry {
     const std::uint8_t* data = nullptr;
@@ -43,10 +43,10 @@ struct ImageRequest {
 
 // All members require the lock of `mutex`, which also guards `window`. It starts threads, so it must never be
 // destroyed.
-class WindowCopy {
+class WindowImages {
  public:
-  WindowCopy(const ClusterDirectory& directory, const Catalog& catalog, const CopyWindow& window,
-             SliceReloader& reloader, std::mutex& mutex);
+  WindowImages(const ClusterDirectory& directory, const Catalog& catalog, const CopyWindow& window,
+               SliceReloader& reloader, std::mutex& mutex);
 
   void add_manifest(const SliceManifest& manifest);
   void add_demands(std::span<const CopyDemand> demands);

@@ -1,4 +1,4 @@
-#include "roles/engine/window_copy.h"
+#include "roles/engine/window_images.h"
 
 #include <ranges>
 
@@ -12,8 +12,8 @@ void ImageRequest::reload_image(SliceReloader& reloader) const {
                      [on_load = on_load](const SliceReloader::Part& part) { on_load(part.image.get_bytes()); });
 }
 
-WindowCopy::WindowCopy(const ClusterDirectory& directory, const Catalog& catalog, const CopyWindow& window,
-                       SliceReloader& reloader, std::mutex& mutex)
+WindowImages::WindowImages(const ClusterDirectory& directory, const Catalog& catalog, const CopyWindow& window,
+                           SliceReloader& reloader, std::mutex& mutex)
     : window_(window),
       reloader_(reloader),
       builder_(directory, catalog,
@@ -27,22 +27,22 @@ WindowCopy::WindowCopy(const ClusterDirectory& directory, const Catalog& catalog
   start_thread([this] { builder_.build_slices(); });
 }
 
-void WindowCopy::add_manifest(const SliceManifest& manifest) {
+void WindowImages::add_manifest(const SliceManifest& manifest) {
   policy_.add_listings(manifest.new_listings);
   builder_.add_manifest(manifest);
 }
 
-void WindowCopy::add_demands(std::span<const CopyDemand> demands) {
+void WindowImages::add_demands(std::span<const CopyDemand> demands) {
   policy_.add_demands(demands);
   update_target();
 }
 
-void WindowCopy::require_instruments(std::span<const Listing> listings) {
+void WindowImages::require_instruments(std::span<const Listing> listings) {
   for (const Listing& listing : listings) policy_.require_instrument(listing.locate);
   update_target();
 }
 
-void WindowCopy::follow_window() {
+void WindowImages::follow_window() {
   if (std::exchange(generation_, window_.get_generation()) != window_.get_generation()) {
     slices_.clear();
     policy_.drop_copies();
@@ -53,18 +53,18 @@ void WindowCopy::follow_window() {
   serve_image_requests();
 }
 
-std::shared_ptr<SharedSlice> WindowCopy::find_slice(SliceIndex index) {
+std::shared_ptr<SharedSlice> WindowImages::find_slice(SliceIndex index) {
   return window_.has_slice(index) ? find_or_add_slice(index) : nullptr;
 }
 
-void WindowCopy::load_image(ImageRequest request) {
+void WindowImages::load_image(ImageRequest request) {
   if (window_.has_slice(request.index)) policy_.require_instrument(request.locate);
   update_target();
   image_requests_.push_back(std::move(request));
   serve_image_requests();
 }
 
-void WindowCopy::serve_image_requests() {
+void WindowImages::serve_image_requests() {
   std::erase_if(image_requests_, [this](const ImageRequest& request) {
     const std::shared_ptr<SharedSlice> slice = find_slice(request.index);
     if (!slice || !policy_.get_locates()[request.locate] || request.locate >= slice->entries_.size()) {
@@ -77,7 +77,7 @@ void WindowCopy::serve_image_requests() {
   });
 }
 
-void WindowCopy::add_part(CopiedSlice part) {
+void WindowImages::add_part(CopiedSlice part) {
   if (part.index < window_.get_first_slice()) return;
   SharedSlice& slice = *find_or_add_slice(part.index);
   Counter& message_count = get_counter("messages_copied");
@@ -95,13 +95,13 @@ void WindowCopy::add_part(CopiedSlice part) {
   serve_image_requests();
 }
 
-const std::shared_ptr<SharedSlice>& WindowCopy::find_or_add_slice(SliceIndex index) {
+const std::shared_ptr<SharedSlice>& WindowImages::find_or_add_slice(SliceIndex index) {
   std::shared_ptr<SharedSlice>& slice = slices_[index];
   if (!slice) slice = std::make_shared<SharedSlice>(policy_.get_locate_limit());
   return slice;
 }
 
-void WindowCopy::update_target() {
+void WindowImages::update_target() {
   builder_.set_target({window_.get_first_slice(), window_.get_end_slice(), generation_, policy_.get_locates()});
 }
 
