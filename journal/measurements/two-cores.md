@@ -15,7 +15,9 @@ Four pairs also ran the repetitions below for a part of the time, and a sanitize
 
 The sum, 79 minutes, only estimates a run on one pair: it includes the other load, and each shard repeats the collection and the shared fixtures. The longest test took 154 s.
 
-**Not run on 2 cores:** the build, lint, the ASan and TSan stages, `make test` as one command, and the changes below. So no test ran beside the clang stages' compilers for long.
+`make sanitize` passed on one pair at 28189c3f, in 37 minutes with its builds, which a warm compiler cache shortened. Other jobs used that pair too.
+
+**Not run on 2 cores:** a cold build, lint, `make test` as one command, and the changes below. So no test ran beside the clang stages' compilers for long.
 Memory was not limited, and `taskset` does not hide the other cores from a program that counts them without its affinity mask.
 
 ## Three earlier failures
