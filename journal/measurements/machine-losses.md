@@ -123,6 +123,16 @@ cheaper catching up, at 2340dc85, the same night finished after 107 s. Its verdi
 
 23 verdicts were running on machines that left, so the launcher repeated them after the run, which took 10 s. Ten of 46 replica moves went to machines that had yet to leave, because a replacement was in another zone. It is now chosen within the zone.
 
+At 46684ef7, 14 workers ran `night.py --scale 0.2 --seed 9102 --strategies 30 --engines 8 --hashes` with its three kills. From 20 s on, one joined every 9 s, and one got SIGTERM 3 s later.
+
+| | Last verdict, s | Sessions handed over; moved by force | Departures that took the whole 20 s |
+|---|---|---|---|
+| No replacement, at 054a71de | 187 | | |
+| All replaced, at 054a71de | 226 | 85; 103 | 2 |
+| All replaced, at 46684ef7 | **223** | 64; 122 | 6 |
+
+All three had correct verdicts and the hash `4261b8e743781096`. No machine was excluded, no group was rebuilt, and no verdict was postponed. The forced moves include all replays and checks.
+
 ## Memory
 
 The workload of [one memory budget](../decisions/memory-budget.md#on-a-real-machine) ran again at 2340dc85 on a machine with 4 GB, in 155 s. Anonymous and shared memory peaked at 2,312 MiB, and at least 1,440 MiB stayed available.

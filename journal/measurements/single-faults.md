@@ -17,7 +17,7 @@ All runs had 28 one-core machines and a launcher with 8 cores, unicast and no pr
 The night was `--scale 0.4 --seed 9101 --no-kills --strategies 20 --engines 8 --shape steady`, with one feed group. Faults came at least 18 s apart, and lasted 10 to 14 s, so each return is measured too.
 Every worker holds replicas of others' sessions and leads slices of the feed, and the balancer keeps moving busy sessions to all of them. So each victim is a host, a peer and a forwarder at once.
 
-Without a fault, the run took 274 s, and its longest stall after the start was 0.91 s. In the first 4 s, while the sequencer saturates the feed's replicas, sessions waited for up to 3.7 s, with and without faults.
+Without a fault, the run took 274 s, and its longest stall after the start was 0.91 s. In the first 4 s of every run, sessions waited for up to 3.7 s, in the traced cases for their first commit.
 The three runs with faults took 277, 287 and 271 s, with correct verdicts. The first was at 28189c3f, and the others had 2db1572b and c01b5f40.
 
 | Victim | Fault | Count | Longest stall on another machine, s |
@@ -33,6 +33,7 @@ The three runs with faults took 277, 287 and 271 s, with correct verdicts. The f
 | | Paused | 3 | 0.67 |
 
 **So 23 of 24 faults stalled no other machine for more than 0.7 s.** The exception is one session in the first run, which had no trace of its reason. The sequencer was just ending, and the feed was being copied.
+Five more runs, at 84a472d3 with such a trace, paused that replica's machine for 14 s, from 8 to 24 s after the start. None had a stall above 0.7 s on another machine, so the cause remains unknown.
 The victims' own sessions stalled for 2.5 to 4.2 s if it was cut off or paused, and for at most 1.3 s if it was slow. Each other group had three copies again after 2.1 to 3.7 s, and the feed's 2.2 GB after 23 to 40 s.
 
 One more fault of the first run hit a second replica of the feed before the first one's copy was complete. It stalled sessions on 11 machines for up to 7.5 s, through [a bug](../bugs/journal/each-read-waited-for-a-quorum.md) that is fixed.
