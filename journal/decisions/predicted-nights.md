@@ -69,6 +69,16 @@ Its model now gives each machine the longer of two times: that of its slowest se
 | Do replays still restart elsewhere? | No. They were 7% of the CPU time, and needed a kind of move of their own. A `sim` session's books therefore stay behind, which the model counts |
 | Does a host still continue in a narrower window? | No. Since d4646f45, every host drops the instruments of departed sessions |
 
+**The question for separate machines:** does one mover do as well? 60 small machines ran `--scale 0.3 --seed 4701 --strategies 100 --engines 13 --no-kills` alternately, the balancer first. The builds differ only in this and in a rule for 4 to 6 cores.
+
+| Mover | Last verdict, s | Sessions handed over | Replays and checks restarted |
+|---|---|---|---|
+| `OffloadPolicy` beside the balancer (c61c2e72) | 54.7, 68.3, 48.2 | 11, 9, 22 | 28, 20, 28 |
+| The balancer alone (95b53cec) | 51.3, 59.8, 43.3 | 27, 5, 35 | 0 |
+
+It is no worse, and the spread hides any gain. In its slowest run, a saturated machine with 18% steal time ended its `sim` sessions after 57 s, and half of the machines after 33 s, so it was not relieved in time. The cause was not found.
+That machine was also the last in the old policy's first two runs.
+
 ## One machine
 
 The full night takes 255 s on 32 cores, which misses the target of 200 s. A quarter of a night with its kills took 85 s on 32 cores of a Zen 3 VM at eb2b0b03, with 12% steal time. Its 1,485 CPU seconds are a limit of 186 s for a night. The killed host cost about 6 s.
