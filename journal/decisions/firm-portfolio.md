@@ -62,6 +62,7 @@ That was not enough. 300 strategies ran on 8 namespace machines at scale 0.003, 
 A heap profile peaked at 1.0 GB, with 2.0 GB resident. Its two largest sites, with 416 MB, were each task's copy of all annotations, made before the filter. The portfolio's images had 12 MB.
 
 The launcher now filters and compresses them once, and starts only as many tasks as hold 32 MiB of that. Its peak fell **from 1,743 to 233 MiB** in that run, and the last verdict came after 19.1 s instead of 21.6; one run each on a loaded machine.
+In a [full night with predictors](../measurements/predicted-night-profiles.md#164-small-machines), it peaked at **867 MiB**.
 
 **Wrong guess:** that the portfolio falls behind a faster night and buffers it. Its reads are bounded, and one such night had 274 MB while it ran, and 1.4 GB once its verdicts had begun.
 

@@ -81,7 +81,7 @@ That machine was also the last in the old policy's first two runs.
 
 ## One machine
 
-The full night takes 255 s on 32 cores, which misses the target of 200 s. A quarter of a night with its kills took 85 s on 32 cores of a Zen 3 VM at eb2b0b03, with 12% steal time. Its 1,485 CPU seconds are a limit of 186 s for a night. The killed host cost about 6 s.
+The full night took 255 s on 32 cores, and 231 s on another VM with the wider window below, which misses the target of 200 s. A quarter of a night with its kills took 85 s on 32 cores of a Zen 3 VM at eb2b0b03, with 12% steal time. Its 1,485 CPU seconds are a limit of 186 s for a night. The killed host cost about 6 s.
 
 | Share of the cores | |
 |---|---|
@@ -157,7 +157,7 @@ Relative to the CPU time of the roles that no variant touches, the window seemed
 | None | 45.3 | 1,002; 261 | 9% | 1.8 |
 
 The window gains 2 to 6%, in two runs against three, and stays: with predictors it has half as many slices as the machine has cores, from 6 to 16. Hosts keep it within their memory budget.
-The scheduler's two changes gained nothing beyond it, and were removed. Half of what the pollers gave up became idle time, and most of the rest went to the gateways and engines, whose threads then need a wake-up for each request.
+The scheduler's two changes gained nothing beyond it, and eecc3ef5 removed them. Half of what the pollers gave up became idle time, and most of the rest went to the gateways and engines, whose threads then need a wake-up for each request.
 In the [full night](../measurements/predicted-night-profiles.md#32-cores), the indices then waited for their gateway for two thirds of the run.
 
 **Wrong guess:** that the nondeterministic sessions could trail, and finish quickly on an idle machine. At most one window split in any run, for a reason that was not found, and a commit without reserved cores took 2.8 ms even with a quarter of the machine idle.

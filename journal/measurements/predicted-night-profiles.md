@@ -46,6 +46,25 @@ All 32 exports of strategies of the second run have the hashes of a default run,
 **What stands in the way** is the nondeterministic sessions. Alone on a machine that is half idle, one still waits 2.3 to 2.7 ms per commit, because its two peers are saturated for most of the run, although their books are paced.
 Without them, the first run would have been at 90% after 155 s. An index's verdict then takes 8 s after its last replay.
 
+## 164 small machines
+
+The build was 46684ef7, with [one mover](../decisions/predicted-nights.md#one-mover). Other runs shared a network of 455 machines. All 32 exports of strategies have the hashes of a default run; the feed's was not hashed.
+
+| | |
+|---|---|
+| Command to last verdict; limit | **200 s**; 103 s for 17,700 CPU seconds with the tunnels |
+| Start-up; tape | 3.5 s; 74 s |
+| Half, 90% and the last machine | `sim` 118, 161 and 195 s. `live` 123, 152 and 173 s. Replays 141, 170 and 195 s. Verdicts 159, 176 and 200 s |
+| Cores until 90% | Computing 58%, sending 1.5%, disk 0.2%, waiting 33%, stolen 7% |
+| Commits: count; p50, p99 and mean | 2.2 M; 2.3, 27 and 4.2 ms |
+| Why the last was last | A nondeterministic `sim` session waited 166 s for 69,900 commits, on a machine that computed for 72% of the run. The other three such sessions with as many commits waited 123 to 137 s |
+| Sessions handed over; restarted elsewhere; machines excluded | 108; 0; 0 |
+| The longest stall of a `live` or `sim` session | 4.2 s |
+| CPU seconds without the tunnels; network | 12,600; 257 GB |
+| The launcher's peak memory | 867 MiB |
+
+The strategy `busiest` then ran its day alone on the launcher's 8 cores, with a predictor and `--feed-from`. It took 15.0 s from this run's journal on the cluster, and **13.9, 14.5 and 12.9 s** from the local copy.
+
 ## 32 cores
 
 The build was 705cb8f4, on a Zen 3 VM with the tape in memory. The hashes of all exports, the feed's included, equal those of a default run.
@@ -87,3 +106,5 @@ The build was c9ded242, on another VM. It had the two [changes of the scheduler]
 | Pollers, and the launcher's portfolio | 31 |
 | Idle cores, with the start and the kills' stalls | 31 |
 | Verdicts after the last seal | 6 |
+
+No full night ran on 32 cores after the removal. For a fifth of a night, the builds with and without those changes took 43.4 and 44.0 s.
