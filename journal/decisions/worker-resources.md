@@ -42,3 +42,13 @@ In 3b3d5af9, the host opens a log's pipe once for reading and writing, and a new
 | d2abbd99 | 20.2, 20.3, 20.3 | 110, 112, 111 | 2.3, 2.3, 2.3 | 16.8, 17.9, 17.2 | 17.7, 18.4, 18.4 |
 
 So the host takes about 15% less and its workers 4%, which is 1% of such a night. The first pair's larger difference is the machine's. With a hard limit of 4,096 descriptors, 300 strategies need 3 hosts per path instead of 5.
+
+**A whole night shows no gain beyond the noise.** On that VM, 3,000 strategies took 36.3 s at c61c2e72 and 36.4 s at c0a847bc, in one run each. At scale 0.05, 300 took 330, 292 and 308 CPU seconds, alternating with 322, 324 and 314.
+
+`--scale 0.0005 --seed 4601 --no-kills --strategies N` at 60fa997e on those 8 cores had no wrong verdict. CPU seconds are the whole machine's.
+
+| Strategies | Command, s | CPU seconds | Last seal to last verdict, s |
+|---|---|---|---|
+| 300 | 4.1, 4.4, 4.1 | 27, 29, 28 | 0.3, 0.4, 0.4 |
+| 3,000 | 37.3, 38.4, 37.8 | 247, 253, 250 | 0.5, 0.5, 0.5 |
+| 10,000 | 149 | 919 | 0.5 |

@@ -44,6 +44,19 @@ Three other suspects were excluded by reading the code, not by timing:
 - 9b1d8a40 paces nothing with a multicast feed, which this night has.
 - 85ec69a6 defers replies only in `RemoteRoundPolicy`, and replicas on one disk use `LocalRoundPolicy`.
 
+## Against the release
+
+`bench/night.py --scale 0.01 --no-kills` with the seeds 4621 to 4623, alternately on a VM with 8 AMD EPYC cores, of which `taskset` selects 4. No run used predictors or had a wrong verdict.
+
+| Cores | Commit | Last verdict, s | 5b9f063, s | CPU seconds | 5b9f063 |
+|---|---|---|---|---|---|
+| 8 | 60fa997e | 22.6, 22.9, 22.1 | 36.3, 28.6, 25.0 | 126, 126, 122 | 163, 134, 118 |
+| 8 | 58b3b184 | **20.6, 21.1, 20.3** | 25.4, 28.8, 28.4 | 113, 118, 116 | 120, 135, 131 |
+| 4 | 60fa997e | 49.0, 45.9, 43.5 | 52.9, 47.4, 42.7 | 149, 140, 138 | 166, 150, 139 |
+| 4 | 58b3b184 | **38.9, 37.3, 38.6** | 44.9, 45.8, 43.2 | 126, 123, 125 | 149, 154, 138 |
+
+The two commits ran 18 minutes apart, and the release ran second in the earlier series and first in the later, so the rows do not compare them with each other.
+
 ## Not measured
 
-ae3be35 itself, at which the three pairs were taken, was not timed again. Nor were 1 or 2 cores, or a larger scale.
+ae3be35 itself, at which the three pairs were taken, was not timed again. Nor were 1 or 2 cores, or a scale above 0.01.
