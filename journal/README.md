@@ -82,7 +82,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [overload-timeouts](decisions/overload-timeouts.md) | How does a run survive agents that wait for their cores? | The silence timeouts follow the event delay of many machines | No false exclusion with 31 machines a core |
 | [control-plane-simulation](decisions/control-plane-simulation.md) | How are the launcher and the agents simulated? | Their own code, behind one `Platform` | 40 ms per schedule |
 | [step-profile](measurements/step-profile.md) | What does a step's CPU time consist of? | Events, TCP and cold memory; no part is large | 777 s for a tenth of a night |
-| [thousand-machines](measurements/thousand-machines.md) | What is serial at 1,000 machines? | 0.3 s at the start; the stop was cubic | With 300 strategies, ready after 8 to 9 s on 32 cores |
+| [thousand-machines](measurements/thousand-machines.md) | What is serial at 1,000 machines? | 0.3 s at the start; the stop was cubic | With 300 strategies and default settings, ready after 7.6 s on 32 cores |
 | [assignment-epochs](decisions/assignment-epochs.md) | How is an old writer fenced? | The epoch includes the assignment | |
 | [session-placement](decisions/session-placement.md) | Where do sessions and replicas start? | Each session by itself, beside a replica | |
 | [pacing](decisions/pacing.md) | Where does the tail of the commits come from on small machines? | A CPU quota; work that is ahead leaves the core idle | |

@@ -30,4 +30,5 @@ controller's and the voters' connections grow. The price is that an overloaded c
 ## Not built
 
 - A silence that precedes the first reports of an overload still excludes a machine.
-- Clusters of fewer than eight machines never raise the factor.
+- Clusters of fewer than eight machines never raise the factor. The runs of a sweep's parts therefore start at 4.
+- An excluded machine is admitted again only after it has reported the latest configuration. In one run, 33 machines took 20 s for that, probably because each round trip outlasted a version.

@@ -29,7 +29,32 @@ The same script at 75d61f0a on 32 quiet cores, with the night's full mix and see
 | 1,000 | 0.005 | 9.2 | 49.3 | | | | |
 
 The median machine's connections and traffic do not grow, although the longer timeout may contribute to the last row's rates. **Those of the launcher and the busiest agent's connections do.** The launcher sent the strategies with each request for a file server,
-and opened two sets of them. Commit 669325de removes both, which cut its traffic from 1,945 to 687 kB/s at 24 machines; 1,000 were not measured again. Start-up within 5 s is shown only in the simulation below.
+and opened two sets of them. Commit 669325de removes both, which cut its traffic from 1,945 to 687 kB/s at 24 machines; the next section has the result.
+
+## With default settings
+
+The same night at scale 0.002 with [timeouts that follow an overload](../decisions/overload-timeouts.md), and with readers that use relays. Each row is one run without predictors, and every finished run's verdicts were correct.
+Only the last row started on an idle machine, and all but the first ran at niceness 5. The launcher's peak includes one connection for each running verdict task, which is at most 256.
+
+| Build | Machines | Ready: half, 90%, last, s | Last verdict, s | False exclusions | Median agent: connections; packets/s | Busiest agent | Launcher: connections; packets/s; MB/s |
+|---|---|---|---|---|---|---|---|
+| c61c2e72 | 1,000 | | Stopped after 190 s at 16% | 93 | | | |
+| 7cba4817 | 1,000 | 5.0, 8.5, 10.2 | 40.8 | 36, in the first 3 s | 4; 11 | 261; 361 | 94; 475; 3.3 |
+| 46684ef7 | 100 | 2.0, 3.6, 5.2 | 32.4 | 0 | 5; 19 | 101; 412 | 192; 177; 0.5 |
+| 46684ef7 | 300 | 2.2, 3.0, 3.9 | 19.4 | 0 | 4; 17 | 175; 585 | 260; 240; 1.4 |
+| 46684ef7 | 1,000 | 4.6, 5.3, 7.6 | 37.0 | 0 | 4; 9 | 370; 352 | 96; 357; 2.9 |
+
+Between the two runs that finished on 1,000 machines, the event delay became a moving average, so that the factor rises before the first timeout. The launcher's connections to agents no longer follow the machines: they were 2,030.
+
+| What still misses | Why |
+|---|---|
+| The last node is ready after 7.6 s, not 5 | 31 machines share a core, so each has 160 ms of CPU time in 5 s, for its agent and about 10 processes. The profile of 250 machines on 8 cores is flat. On [499 separate machines](night-profiles.md), 90% were ready after 2.9 s and the last after 5.3 |
+| The busiest agent's peak grows from 101 to 370 connections | Probably the relays' fallbacks before the factor has risen; the samples have no times. Without an overload it has 68 in the simulation |
+| The bytes of the launcher and the controller grow with the machines | Every machine's report reaches them unmerged |
+| The launcher had 1,014 TCP connections on 499 separate machines at c61c2e72 | The script counts only those to agents. The portfolio's follower and the verdicts also read from the replicas of each strategy, which grows until each has its own group |
+
+On those 499 machines, agents used 3.8% of all cores during the first minute's handovers, mostly for each new version of the configuration. Commit 2f6999ed removes an encoding, a copy and the unchanged addresses from that,
+which had over a third of their samples. Its gain was not measured.
 
 ## What is serial
 
