@@ -97,7 +97,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [changing-machines](decisions/changing-machines.md) | How do machines join and leave? | By new configurations; voters by joint consensus | |
 | [worker-resources](decisions/worker-resources.md) | Which processes and descriptors does a strategy need? | Its two audits share a process | 5 processes and 20 descriptors, from 6 and 36 |
 | [batches](decisions/batches.md) | How do 10,000 strategies fit one machine? | In successive launches | |
-| [sweeps](decisions/sweeps.md) | How do many days and seeds run? | As child runs; on a cluster all at once, each on a part | 0.47 of the time in turn; the target is a third |
+| [sweeps](decisions/sweeps.md) | How do many days and seeds run? | As child runs; on a cluster all at once, each on a part | 0.41 and 0.35 of the time in turn; the target is a third |
 | [redirected-paths](decisions/redirected-paths.md) | What does a strategy read at an absolute path? | Its snapshot, through a seccomp listener | 2 us become 50 us for each lookup |
 | [session-interception](decisions/session-interception.md) | Can absolute paths do without the listener? | No: mounts, Landlock and a later check each break a promise | 3 us become 16 us for each lookup |
 | [gray-failures](decisions/gray-failures.md) | What shows a broken link? | Retransmission timeouts | Exclusion after 2.5 s |
