@@ -34,7 +34,7 @@ from promises.scenario import (Scenario, draw_large_scenario, draw_scenario,  # 
 COUNTERS = ["faults_injected", "node_restarts", "worker_restarts", "machines_excluded", "controller_changes",
             "predicted_steps", "failed_predictions", "sessions_handed_over", "journal_stream_moves",
             "journal_confirmed_extents", "checkpoints_restored", "slices_paced", "slices_without_index",
-            "slices_indexed_privately", "windows_narrowed", "subscriptions_narrowed"]
+            "slices_indexed_privately", "subscriptions_narrowed"]
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -1,6 +1,9 @@
 """Machines join and leave a running run, and sessions move without a restart."""
 
+import re
 import signal
+from contextlib import closing
+from http.client import HTTPConnection
 
 import pytest
 from harness import (NOISY_ENVIRONMENT, digest_exports, finish_program, generate_tape, read_status, read_summary,
@@ -149,8 +152,19 @@ def test_session_that_no_follower_reproduces_keeps_running(network, tape, strate
     assert second["live"]["event_count"] > 0 and "halt" not in second["live"]
 
 
+def fetch_narrowed_hosts(machine_numbers):
+    """The run's counter depends on each host's number of threads."""
+    names = set()
+    for number in machine_numbers:
+        with closing(HTTPConnection(f"192.0.2.{number}", 7401)) as connection:
+            connection.request("GET", "/metrics")
+            metrics = connection.getresponse().read().decode()
+        names.update(re.findall(r'^lomond_subscriptions_narrowed\{node="(.*?)"', metrics, re.MULTILINE))
+    return names
+
+
 def test_host_with_predictors_drops_the_books_of_departed_sessions(network, tape, strategy_file, expected_digests):
-    """p2 cannot move, and its `live` host continues with only its instrument."""
+    """p2 cannot move, and its `live` and `sim` hosts continue with only its instrument."""
     text = format_spec(strategy_file, "parameters.uses_pid = 1\n", "predictor = true\nhosts = 1\n")
     run = PacedRun(network, tape, text)
     run.add_machine(5)
@@ -159,7 +173,7 @@ def test_host_with_predictors_drops_the_books_of_departed_sessions(network, tape
     wait_until(lambda: read_status(run.directory)["counters"].get("sessions_handed_over") == 2)
     run.numbers = [1, 2, 3, 4, 5]
     run.write_cluster_file()
-    wait_until(lambda: read_status(run.directory)["counters"].get("subscriptions_narrowed", 0) > 0)
+    wait_until(lambda: fetch_narrowed_hosts(run.numbers) == {"host-0", "host-1"})
     run.finish(1)
     first, second = read_summary(run.directory)["strategies"]
     assert [strategy["live_vs_replay"]["verdict"] for strategy in (first, second)] == ["identical", "strategy"]
