@@ -54,7 +54,7 @@ With the first and the last bug widened to `sim`, all 9 of their cases fail.
 | The portfolio and the verdicts continue through rebuilds | Every checked run now compares the summary's portfolio with that of the stored run. Eight runs with random strategies, seven of which lost two groups' commits, were compared with a summary computed again | Equal. The analysis started again eight times |
 | Longer timeouts under overload | The soak's new step `overload_cluster` raises them, and then loses the controller, a group or a partition's side | Pass |
 | The merged balancer, deadlines in the gateway, late wake-ups of the local replica, both audits in one worker | Read, and the soak below | Pass |
-| The second construction | 16 ways for a constructor to reach an original through a compressed path: links, a child, `chdir`, `dir_fd`, listings, a thread, one of several parameters | All replay after an edit; c61c2e72 fails 11 of the 14 that were compared |
+| The second construction | 16 ways for a constructor to reach an original through a compressed path: links, a child, `chdir`, `dir_fd`, listings, a thread, one of several parameters | All replay after an edit; c61c2e72 fails 12 of the 14 that were compared |
 | `backtest --feed-from` | From a run, a backtest and a copy; a late start; a missing symbol; another tape; its own directory | Equal exports, or status 2 |
 | Edits of a sweep's cluster file | Four sweeps of six runs, in which machines are replaced three times and then erased, with an invalid edit between | Equal to local sweeps |
 | Books without price levels | 60 random dense tapes | The reports and P&L that the matching oracle prints equal those of c61c2e72 |
