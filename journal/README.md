@@ -92,8 +92,8 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [session-moves](decisions/session-moves.md) | How does a session move without stopping? | A follower, and a verified pause | |
 | [lone-survivor](decisions/lone-survivor.md) | Is the last disk of a group complete? | If the stream's living writer confirms it | |
 | [unseen-rebuilds](decisions/unseen-rebuilds.md) | How does a reader or a launcher learn of a rebuild that it missed? | From most voters, which flush it first | |
-| [machine-losses](measurements/machine-losses.md) | What do lost and replaced machines cost a full night? | A tenth costs 2% | 867 s; 885, 933 and 1,235 s with a tenth, a zone and a third lost |
-| [single-faults](measurements/single-faults.md) | How long does one fault stall other machines, what limits a copy, and what does a late loss cost? | Under 0.7 s on machines with room; the new replica's core; restarted replays | 23 of 24 faults; one of 1.5 s |
+| [machine-losses](measurements/machine-losses.md) | What do lost and replaced machines cost a full night? | A tenth cost 2%, in the middle and late | 867 s; 885, 933 and 1,235 s with a tenth, a zone and a third lost. Later 691 s, and 703 s with a tenth |
+| [single-faults](measurements/single-faults.md) | How long does one fault stall other machines, what limits a copy, and what does a late loss cost? | Under 0.7 s on machines with room; the new replica's core; restarted replays | 28 of 29 faults; one of 1.5 s |
 | [changing-machines](decisions/changing-machines.md) | How do machines join and leave? | By new configurations; voters by joint consensus | |
 | [worker-resources](decisions/worker-resources.md) | Which processes and descriptors does a strategy need? | Its two audits share a process | 5 processes and 20 descriptors, from 6 and 36 |
 | [batches](decisions/batches.md) | How do 10,000 strategies fit one machine? | In successive launches | |
