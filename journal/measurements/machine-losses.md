@@ -52,10 +52,10 @@ At 46684ef7, 131 such machines without zones ran the night twice in a row. The s
 | Last `live` or `sim` seal; last replay; last verdict, s | 686, 687, 690 | 697, 699, 702 |
 | Verdicts; hash of all exports | Correct; `2d130e88b0b88ff9` | The same |
 
-Three copies existed again after 28.8 s, four of them of feed groups. One group was rebuilt, and again a second later, because its first new replica had gone to a lost machine that was not yet suspected. One strategy was recomputed.
+Three copies existed again after 28.8 s. One group was rebuilt, and again a second later, because its first new replica had gone to a lost machine that was not yet suspected. One strategy was recomputed.
 The portfolio did not start again, no verdict was postponed, and the command ended 1 s after the last one. The two runs differed by about as much before the fault as after it.
 
-Five `live` sessions restarted, and stalled for 3.8 s in the median and 11.2 s at most. In the 30 s after the loss, sessions on three other machines had gaps above 1.3 s, of up to 3.1 s. The longest gap of the run, 11.8 s, came 8 minutes before the fault.
+Five `live` sessions restarted, and stalled for 3.8 s in the median and 11.2 s at most. In the 30 s after the loss, sessions on two other machines had gaps above 1.4 s, of up to 3.1 s. The longest gap of the run, 11.8 s, came 8 minutes before the fault.
 
 This draw was lucky in one respect: [a restarted replay of a wide strategy](single-faults.md#a-late-loss) can cost more than a tenth, and none delayed this run.
 
