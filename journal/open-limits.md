@@ -12,6 +12,7 @@ Each test but the first is in `tests/known_issues/`. Each states the correct beh
 |---|---|---|
 | A staged record is lost with its machine | `test_halt_after_a_predicted_restart_exports_the_fills_of_the_failed_machine` | Only a commit before each input, which forecasts and predictions exist to avoid. See [the bug](bugs/strategy-process/predicted-restart-replaces-fills.md) |
 | Two overwritten logs lose a commit silently | `test_commit_that_two_logs_have_lost_is_reported` | [No evidence of that commit remains](bugs/journal/group-recovered-without-evidence.md) |
+| Only `export` reads a halted session's commits on disks that return | `test_bundle_of_a_halted_session_has_the_messages_on_disks_that_return` | [Suspend the session, and continue it from those disks](bugs/journal/returned-disks-were-not-read.md) |
 | Several altered feed events get a range | `test_first_of_many_altered_feed_events_is_named` | A saved hash for each event, which is the cost that [digests](decisions/feed-by-reference.md) avoid. See [the bug](bugs/verdicts/misdelivered-event-got-a-range.md) |
 | On the wall clock, a report that an adapter delays gets `environment` | `test_report_that_the_host_delays_on_the_wall_clock_is_blamed_on_the_adapter` | None: the same delay from the network or the scheduler gives the same journal, so `adapter` would be wrong for that run. A second stamp at the socket would show where the time went |
 | An exception after a caught allocation failure gets `incomplete` | `test_exception_after_a_caught_allocation_failure_is_a_divergence` | [None: it can be that failure's consequence](bugs/strategy-process/caught-allocation-failure-hid-a-divergence.md) |
