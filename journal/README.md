@@ -87,7 +87,7 @@ conditions. [Performance](../docs/performance.md) has the current ones.
 | [session-placement](decisions/session-placement.md) | Where do sessions and replicas start? | Each session by itself, beside a replica | |
 | [pacing](decisions/pacing.md) | Where does the tail of the commits come from on small machines? | A CPU quota; work that is ahead leaves the core idle | |
 | [group-balancing](decisions/group-balancing.md) | Which machines do the busiest sessions get? | Those with fast flushes, and their neighbors leave | A night on 60 machines is 11% shorter |
-| [colocated-paths](decisions/colocated-paths.md) | Which sessions should share a machine? | The two paths of a strategy, until the run waits for them | A fifth fewer bytes |
+| [colocated-paths](decisions/colocated-paths.md) | Which sessions should share a machine? | The two paths of a strategy, until the run waits for them | A fifth fewer bytes on large clusters, and 2% on 131 machines |
 | [secondary-instance](decisions/secondary-instance.md) | Can a second instance of a session replace the round trip? | Built and removed | A step 23% shorter, but a night only 5% |
 | [session-moves](decisions/session-moves.md) | How does a session move without stopping? | A follower, and a verified pause | |
 | [lone-survivor](decisions/lone-survivor.md) | Is the last disk of a group complete? | If the stream's living writer confirms it | |

@@ -53,6 +53,8 @@ Two other shapes could have suffered: one whose wide strategies are bound by the
 | `--shape baskets --scale 0.12 --seed 8503` | 69.9, 65.0, 64.9; 63.5, 64.0, 61.3 | 11.2, 11.2, 10.9; 8.8, 9.7, 9.6 | 624, 602, 590; 560, 579, 571 |
 | `--shape news --scale 0.06 --seed 8502` | 100.8, 96.8, 87.3; 89.9, 97.8, 92.7 | 8.5, 8.4, 8.3; 6.4, 6.5, 6.5 | 1,051, 1,108, 1,015; 980, 1,002, 966 |
 
+In [full nights](../measurements/night-profiles.md#the-full-night-with-colocated-paths), 307 machines sent 241 GB, against 311 GB on 249 before. **On 131 machines, the saving of bytes did not carry over:** 233 GB against 237.
+
 ## Built and removed
 
 The same machines ran these later, each row with the changes above it. Their speed drifted by a tenth, so the CPU time is relative to that of the workers, which do the same work in every run.

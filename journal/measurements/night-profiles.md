@@ -231,4 +231,42 @@ The sessions that the night waits for lose about 1 s for each handover, and noth
 
 ## The full night with colocated paths
 
-**The questions:** does a full night on 131 machines send at most 217 GB once [a strategy's paths share a machine](../decisions/colocated-paths.md), and is it as fast as before? What does it cost on 249?
+**The questions:** does a full night on 131 machines send at most 217 GB once [a strategy's paths share a machine](../decisions/colocated-paths.md), and is it as fast as before? What does it cost on a larger cluster?
+
+46684ef7 ran once on each of two disjoint sets of machines, with seed 8301, a compressed tape, the three kills and no role but the sequencer's. Both had correct verdicts and **the export hashes of one machine**.
+The virtual network had about 450 machines, of which the others ran other loads, and at that size it can delay the first packet to a peer. Each probe ran about 5 minutes before its night, the second on only 60 of the machines.
+That commit also has a tenth fewer commits in the busiest session than e8846b8c, whose night took 867 s on other machines. So these times do not show the placement's gain.
+
+| | 131 machines | 307 machines |
+|---|---|---|
+| Command to last verdict | **691 s** | **596 s** |
+| Probe: best tenth, median and worst tenth of the writers, ms | 1.06, 1.23, 1.58 | 1.02, 1.19, 1.72 |
+| Limit: 449,063 commits at the probe's median | 551 s, so 1.25 times | 534 s, so 1.12 times |
+| Start-up: half, 90%, last; tape, s | 2.0, 2.6, 3.0; 66 | 2.3, 2.5, 3.8; 84 |
+| `sim`: half, 90% and the last machine, s | 524, 626, 662 | 240, 477, 593 |
+| `live` | 524, 645, 686 | 236, 485, 582 |
+| Verdicts | 517, 643, 690 | 230, 475, 595 |
+| Cores until 90%: computing, sending, disk, waiting, stolen | 53, 2.6, 2.4, 37, 4.5% | 37, 1.7, 2.4, 57, 2.1% |
+| The last session's round, p50 and p99 in us | 35, 1,024 | 10, 216 |
+| Its quorum | 1,273, 3,944 | 1,180, 2,440 |
+| Its wake-up | 14, 429 | 16, 254 |
+| Its compute, commit, gateway, feed and fault, s | 89, 590, 4.5, 0.5, 0.2 | 51, 538, 0, 1.8, 0.1 |
+| Why the last were last | They had the most commits. Both peers of the last had 625,000 of their own | They had the most commits |
+| The longest stall of a `live` session: median, p99, maximum, s | 1.1, 5.7, 5.9 | 1.0, 6.6, 9.1 |
+| Machines excluded; sessions restarted; handed over | 1; 1; 378 | 1; 0; 320 |
+| Rounds; log writes, for 68.8 M commits | 32.8 M; 68 M | 44.0 M; 92 M |
+| Nodes' CPU seconds | **30,500** | 34,200 |
+| Replicas; hosts, of which books; workers; gateways and engines; publishers | 7,400; 10,400, 5,100; 6,600; 4,100; 1,800 | 10,000; 11,500, 4,900; 6,300; 4,300; 1,900 |
+| Tunnels and the rest | 20,600 | 29,400 |
+| Network; of which publishers forwarded | **233 GB** in 105 M packets; 152 GB | 241 GB in 136 M; 160 GB |
+| The launcher's peak memory | 814 MiB | 851 MiB |
+
+The bytes now hardly follow the cluster's size: 249 machines had sent 311 GB for this seed. **Both halves are still missed,** which are 217 GB and 15,600 CPU seconds on 131 machines.
+
+| Target | What stands in the way |
+|---|---|
+| CPU time | Workers, books, gateways, engines and publishers take 17,600 s without any round. Replicas and relays take most of the other 12,900, at two log writes per round. [Three designs](../decisions/colocated-paths.md#built-and-removed) against those gained 2% together |
+| Bytes | Publishers forward 28 copies of the feed, where the first placement needs about 12 and the leaders and engines about 3. Each handover repeats the day so far, and the replays that stay behind need the feed again. Replays still followed 72 M records through a replica |
+
+**Wrong guess:** that the 15% which short nights saved on such dense machines would carry over. The full night sent only 2% less than that of e8846b8c. The cause is not isolated. One machine received 7.4 GB, which is more than the whole feed,
+while no worker of the 307 received over 4.1. So the hosts of one machine probably drift further apart than its publisher's 256 MiB cover, which a short tape cannot show. Keeping a `sim` host that is ahead within that distance of its `live` host is not built.
