@@ -76,7 +76,7 @@ No format was changed, because no remaining saving shortens a round measurably:
 
 ## Wrong guesses
 
-- **That a blocked `live` session makes a second exchange within its turn.** Its reply to the request from before the commit was still missing. So a hold that ignores blocked sessions has little left to gain.
+- **That a hold should ignore blocked sessions.** They had blocked on the gateway's queue. With the deadlines, 1 to 4 such records per 100 rounds remain on a quiet host, so it was not built.
 - **That replicas lose their time to the feed or to gossip.** Of the 90 us before the slower write starts, those take 4. The round's own parts take 21, encoding and copying the frame 30, and the check of the run's directory 8.
 
 ## Not built
