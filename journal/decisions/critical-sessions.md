@@ -35,6 +35,18 @@ The relay answered about 35 urgent sessions in the order of the acknowledgement,
 | From the second acknowledgement to a critical session's next record | 103, 96, 125 | 93, 92, 107 |
 | Hold | 105, 95, 136 | 92, 89, 116 |
 
+## Whole runs
+
+With and without both changes, alternately on a quiet VM with at most 6 s of steal time. **The difference in duration is within the noise**, and follows the disk.
+
+| | Without | With |
+|---|---|---|
+| Last verdict, s | 21.9, 18.6, 18.8 | 19.9, 19.9, 18.2 |
+| Mean log write, us | 393, 311, 298 | 356, 352, 305 |
+| Rounds | 27,696, 27,855, 28,433 | 27,381, 27,111, 27,647 |
+
+They stay because they need 1 to 3% fewer rounds in each pair, with a third fewer gateway threads.
+
 ## Few cores
 
 Do these changes slow a machine whose gateway has one thread? Runs alternated on a quiet VM with 8 cores, with `--seed 4611 --no-kills`. The times are in seconds, and all verdicts were correct.
