@@ -17,6 +17,7 @@
 #include "io/scheduler/core_poller.h"
 #include "io/scheduler/cpu_times.h"
 
+#include "base/experiment.h"
 namespace lomond {
 namespace {
 
@@ -30,6 +31,7 @@ class MachineScheduler {
   void update_schedule() {
     policy_.update_loads(measure_loads());
     table_.has_spare_session_cores = policy_.has_spare_cores(Stage::kSession);
+    if (static int count = 0; ++count % 20 == 0 && get_trace()) { std::string text; for (int stage = 0; stage < 4; ++stage) text += fmt::format(" {:.1f}/{}", policy_.get_mean_load(Stage(stage)), policy_.get_cores(Stage(stage)).size()); fmt::print(stderr, "XCORES{}\n", text); }
     update_pollers();
     for (const Stage stage : kServiceStages) pin_services(stage);
     confine_bulk_tasks();
@@ -147,7 +149,7 @@ class MachineScheduler {
       if (task.stage != stage) continue;
       if (const int core = thread++->core; task.slot->core.exchange(core) != core) {
         set_thread_cores({core}, task.id);
-        set_thread_class(ThreadClass::kStep, task.id);
+        set_thread_class(stage == Stage::kVenue && XVAL("GU", 0) > 0 ? ThreadClass::kUrgent : ThreadClass::kStep, task.id);
       }
     }
   }

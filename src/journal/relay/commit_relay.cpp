@@ -13,6 +13,7 @@
 #include "journal/relay/tail_publisher.h"
 #include "journal/writer_epoch.h"
 
+#include "base/experiment.h"
 namespace lomond {
 
 using namespace journal;
@@ -81,6 +82,7 @@ class CommitRelay::Implementation final : RelayEnvironment {
     const MailboxIndex index =
         relay_.add_mailbox(*peer.mailbox->get_data<RelayMailbox>(), hello.stream, hello.epoch_number);
     peer.mailbox_index = index;
+    trace(kXMap, index, peer.task->get_index(), hello.stream[0] == 'l' ? 1 : hello.stream[0] == 's' ? 0 : 2);
     writers_.resize(std::max<std::size_t>(writers_.size(), index + 1));
     writers_[index] = &peer;
     return send_local_message(peer.socket, encode_value(OpenWriterReply{index, peer.task->get_index()}),
@@ -124,7 +126,7 @@ class CommitRelay::Implementation final : RelayEnvironment {
   }
 
   bool can_poll(MailboxIndex index) const override {
-    return tasks_.has_spare_session_cores && writers_[index]->task->get_slot().is_dispatched;
+    return XVAL("EARLY", 1) > 0 && (tasks_.has_spare_session_cores || XVAL("EARLY", 1) > 1) && writers_[index]->task->get_slot().is_dispatched;
   }
 
   double get_ahead_progress() const override { return config_.read_ahead_progress(); }

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/planted_bug.h"
 
+#include "base/experiment.h"
 namespace lomond::journal {
 
 Replica::Replica(int replica_index, std::uint64_t incarnation, Storage& storage, ReplicaNetwork& network,
@@ -173,12 +174,15 @@ void Replica::handle_message(ConnectionId connection_id, const AdoptRequest& req
 }
 
 void Replica::handle_message(ConnectionId connection_id, const RoundRequest& request) {
+  if (request.part == RoundPart::kLast) trace(kXRead, x_replica, request.appends.size());
   const Client& client = clients_[connection_id];
   // Each append touches other memory. Short loops overlap those cache misses.
+  const bool x_prefetch = XVAL("PRE", 1) > 0;
   round_streams_.clear();
   for (const Append& append : request.appends) round_streams_.push_back(find_written_stream(client, append.session_id));
   for (const Stream* stream : round_streams_) {
     if (stream == nullptr) continue;
+    if (!x_prefetch) break;
     stream->stored.log.prefetch_tail();
     for (std::size_t offset = 0; offset < sizeof(StoredStream); offset += 64)
       __builtin_prefetch(reinterpret_cast<const char*>(&stream->stored) + offset, 1);

@@ -9,6 +9,7 @@
 #include "journal/storage/thread_task_runner.h"
 #include "journal/writer_epoch.h"
 
+#include "base/experiment.h"
 namespace lomond {
 
 using namespace journal;
@@ -68,6 +69,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   }
 
   void start_replica() {
+    x_replica = config_.replica_index, is_relay_thread = true; pthread_setname_np(pthread_self(), x_replica == 2 ? "lomond-standby" : "lomond-replica");
     if (const auto& damage = storage_->get_damage()) log_error("{}; recovering from the peers", *damage);
     replica_.emplace(
         config_.replica_index, choose_epoch_number(), *storage_, static_cast<ReplicaNetwork&>(*this),
@@ -115,6 +117,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     const auto* transfer = std::get_if<TransferReply>(&reply);
     if (transfer != nullptr && transfer->is_forwarded && channel->get_backlog_size() > kMaxForwardingBacklogSize)
       return;
+    if (std::holds_alternative<FlushReply>(reply)) trace(kXAck, x_replica);
     send_message(channel, reply);
     // Acknowledgements go first. Each reply to a reader may be large, and wakes a process.
     if (std::holds_alternative<FlushReply>(reply)) channel->flush_output();

@@ -15,6 +15,7 @@
 #include "io/injected_faults.h"
 #include "io/process.h"
 
+#include "base/experiment.h"
 namespace lomond::journal {
 namespace {
 
@@ -218,11 +219,14 @@ void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
   if (is_log_file(file)) bytes = copy_to_direct_buffer(bytes);
   const Duration flush_delay = get_injected_faults().flush_delay_ns;
   if (drop_unflushed_writes_) sleep_for(flush_delay);
+  if (!is_log_file(file)) trace(kXSeg, x_replica, bytes.size()); else trace(kXWrite, x_replica, bytes.size(), is_relay_thread);
   write_at_offset(write_descriptors_[file], paths_[file], offset, bytes);
+  if (is_log_file(file)) trace(kXWritten, x_replica, bytes.size(), is_relay_thread);
   if (is_log_file(file)) {
     log_sizes_->record_write(file, offset, bytes);
   } else {
     flush_data(write_descriptors_[file], paths_[file]);
+    trace(kXSegEnd, x_replica);
   }
   if (!drop_unflushed_writes_) sleep_for(flush_delay);
 }
@@ -232,6 +236,7 @@ void FileDisk::start_writeback(std::uint64_t offset, ByteSpan bytes) {
   check_guarded_directory();
   const FileDescriptor& file = write_descriptors_[kSegmentFile];
   write_at_offset(file, paths_[kSegmentFile], offset, bytes);
+  trace(kXSeg, x_replica, bytes.size(), 1);
   // The next fdatasync reports a failure.
   sync_file_range(file.get(), static_cast<off_t>(offset), std::ssize(bytes), SYNC_FILE_RANGE_WRITE);
 }

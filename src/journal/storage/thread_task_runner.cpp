@@ -5,6 +5,7 @@
 #include "io/scheduler/task_table.h"
 #include "io/scheduling.h"
 
+#include "base/experiment.h"
 namespace lomond::journal {
 
 ThreadTaskRunner::ThreadTaskRunner(EventLoop& loop, EventLoop::Callback on_completion)
@@ -46,6 +47,7 @@ void ThreadTaskRunner::finish_tasks() {
 }
 
 void ThreadTaskRunner::run_tasks(Worker& worker) {
+  pthread_setname_np(pthread_self(), "lomond-storage");
   if (&worker == &workers_[kLogQueue]) {
     join_service_stage(Stage::kCommit);
   } else {

@@ -1,8 +1,10 @@
 #include "roles/gateway/routing/engine_router.h"
 
 #include "base/planted_bug.h"
+#include "io/scheduler/task_table.h"
 #include "io/network/server_key.h"
 
+#include "base/experiment.h"
 namespace lomond {
 namespace {
 
@@ -33,7 +35,13 @@ RoutedSession::~RoutedSession() {
 
 void RoutedSession::run_exchange(VenueExchange& exchange) {
   exchange_ = &exchange;
-  advance_exchange();
+  const Timestamp now = router_.loop_.get_time();
+  x_count_ = std::min(x_count_ + 1, 256L);
+  x_interval_ += (std::min(now - std::exchange(x_time_, now), kSecond / 10) - x_interval_) / x_count_;
+  if (XVAL("PRIO", 2) == 0) return advance_exchange();
+  is_awaiting_turn_ = true;
+  router_.x_queue_.emplace(now + std::min(4 * x_interval_, 20 * kMillisecond), id_);
+  if (!router_.turn_timer_.is_scheduled()) router_.turn_timer_.schedule_once(0);
 }
 
 void RoutedSession::advance_exchange() {
@@ -194,16 +202,20 @@ void EngineRouter::handle_frame(EngineIndex engine, ByteSpan frame) {
 
 void EngineRouter::queue_turn(RoutedSession& session) {
   session.is_awaiting_turn_ = true;
-  turn_waiter_ids_.push_back(session.id_);
+  x_queue_.emplace(loop_.get_time() + std::min(4 * session.x_interval_, 20 * kMillisecond), session.id_);
   if (!turn_timer_.is_scheduled()) turn_timer_.schedule_after_poll();
 }
 
 void EngineRouter::run_next_turn() {
-  const auto entry = sessions_.find(turn_waiter_ids_.front());
-  turn_waiter_ids_.pop_front();
-  if (entry != sessions_.end() && std::exchange(entry->second->is_awaiting_turn_, false))
+  for (int count = std::max<int>(XVAL("PRIO", 2), 1); count > 0 && !x_queue_.empty(); --count) {
+    const auto entry = sessions_.find(x_queue_.top().second);
+    x_queue_.pop();
+    if (entry == sessions_.end() || !std::exchange(entry->second->is_awaiting_turn_, false)) continue;
     entry->second->advance_exchange();
-  if (!turn_waiter_ids_.empty()) turn_timer_.schedule_after_poll();
+  }
+  if (x_queue_.empty()) return;
+  turn_timer_.schedule_after_poll();
+  if (XVAL("GY", 1) > 0 && find_thread_slot() && find_thread_slot()->core != kNoCore && loop_.get_time() > x_yield_time_) { sched_yield(); x_yield_time_ = get_monotonic_time() + XVAL("GY", 1) * 60000; }
 }
 
 void EngineRouter::report_demands() {

@@ -2,7 +2,7 @@
 // its image, and otherwise goes to the engine of its partition.
 #pragma once
 
-#include <deque>
+#include <queue>
 
 #include "adapters/session/venue_exchange.h"
 #include "base/counters.h"
@@ -58,6 +58,7 @@ class RoutedSession {
   std::size_t copied_listing_count_ = 0;  // In the current window.
   const std::uint64_t id_;
   bool is_awaiting_turn_ = false;
+  long x_count_ = 0, x_interval_ = 0, x_time_ = 0;
 };
 
 class EngineRouter final : private RoutingOutput {
@@ -98,7 +99,7 @@ class EngineRouter final : private RoutingOutput {
   RoutingPolicy policy_;
   Timer tick_timer_;
   Timer turn_timer_;
-  std::deque<std::uint64_t> turn_waiter_ids_;
+  long x_yield_time_ = 0; std::priority_queue<std::pair<long, std::uint64_t>, std::vector<std::pair<long, std::uint64_t>>, std::greater<>> x_queue_;
   std::vector<std::unique_ptr<EngineLink>> engines_;
   boost::unordered_flat_map<std::uint64_t, RoutedSession*> sessions_;
   std::vector<std::uint64_t> manifest_waiter_ids_;
