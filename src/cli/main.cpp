@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "io/huge_code_pages.h"
 
+#include "base/experiment.h"
 namespace lomond {
 namespace {
 
@@ -97,6 +98,7 @@ std::optional<std::uint64_t> Arguments::get_integer(const std::string& name, std
 }  // namespace lomond
 
 int main(int argument_count, char** argument_values) {
+  lomond::get_trace();
   lomond::limit_allocator_arenas();
   lomond::map_code_with_huge_pages();
   // If the parent ignores SIGCHLD, the kernel would discard the exit status of each child.

@@ -6,6 +6,7 @@
 #include "base/profiling/activity_timer.h"
 #include "runtime/stream/halt_error.h"
 
+#include "base/experiment.h"
 namespace lomond {
 namespace {
 // Short against the restart of a gateway.
@@ -15,6 +16,8 @@ constexpr Duration kReconnectDelay = 20 * kMillisecond;
 void RemoteVenue::start_exchange(const ExchangeRequest& request) {
   is_request_sent_ = true;
   if (request.checkpoint != nullptr) connect_gateway(request.checkpoint->report_count + 1);
+  static int x_mapped = -1; if (std::exchange(x_mapped, x_task) != x_task) trace(kXMap2, atoi(login_.username.c_str() + 1), x_task);
+  trace(kXSend, x_task);
   append_request(connection_->get_output(), request);
   connection_->send_output();
 }
@@ -22,6 +25,7 @@ void RemoteVenue::start_exchange(const ExchangeRequest& request) {
 const ExchangeReply* RemoteVenue::exchange_orders(const ExchangeRequest& request) {
   const ScopedActivity activity(Activity::kGateway);
   const Timestamp start_time = get_monotonic_time();
+  const bool x_serial = !is_request_sent_;
   if (!is_request_sent_) start_exchange(request);
   is_request_sent_ = false;
   if (!receive_reply()) return nullptr;
@@ -30,6 +34,7 @@ const ExchangeReply* RemoteVenue::exchange_orders(const ExchangeRequest& request
     throw HaltError(HaltCause::kAdapter, "the host and the gateway disagree on the orders or reports of one exchange");
   }
   const std::uint64_t duration = get_monotonic_time() - start_time;
+  trace(kXWaited, x_task, duration, x_serial);
   ++exchange_count_;
   if (duration > longest_time_) longest_time_ = duration;
   return &parser_.reply;

@@ -9,6 +9,7 @@
 #include "io/event_loop.h"
 #include "io/io_intervals.h"
 
+#include "base/experiment.h"
 namespace lomond {
 namespace {
 constexpr std::size_t kInitialReceiveSize = 4096;
@@ -34,7 +35,9 @@ bool BlockingConnection::send_output() {
 
 ByteSpan BlockingConnection::receive_input() {
   if (can_transfer(faults_.is_receive_blocked)) {
-    const ssize_t result = recv(socket_.get(), &input_[input_size_], input_.size() - input_size_, 0);
+    ssize_t result = -1;
+    if (const long spin = x_critical ? XVAL("SPIN", 0) * 1000 : 0) for (const long end = get_monotonic_time() + spin; result < 0 && get_monotonic_time() < end;) result = recv(socket_.get(), &input_[input_size_], input_.size() - input_size_, MSG_DONTWAIT);
+    if (result < 0) result = recv(socket_.get(), &input_[input_size_], input_.size() - input_size_, 0);
     if (result == 0) close("closed by peer");
     input_size_ += check_transfer(result);
   }

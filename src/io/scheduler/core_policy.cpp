@@ -5,6 +5,7 @@
 #include <map>
 #include <numeric>
 
+#include "base/experiment.h"
 namespace lomond {
 namespace {
 
@@ -107,8 +108,11 @@ StageArray<double> CorePolicy::compute_shares() const {
   add_spare_cores({kCommit, kVenue, kBulk}, 1);
   // Saturation hides the demand of bulk work. If it outlasts a burst, that work limits the run, and polling only delays
   // it.
-  const double spare_share = std::clamp(2 * (1 - bulk_saturation_), kMinSpareShare, 1.0);
+  const double spare_share = std::clamp(2 * (1 - bulk_saturation_), XVAL("SPARE", 0.25), 1.0);
   for (const Stage stage : kStepStages) shares[stage] = std::lerp(mean_loads_[stage], shares[stage], spare_share);
+  if (XVAL("C0", 0) > 0 && mean_loads_[kCommit] > 0.7) { shares[kSession] -= XVAL("C0", 0) - shares[kCommit]; shares[kCommit] = XVAL("C0", 0); }
+  if (XVAL("C2", 0) > 0 && mean_loads_[kSession] > 3) shares[kSession] = XVAL("C2", 0);
+  if (XVAL("C1", 0) > 0 && mean_loads_[kVenue] > 1) shares[kVenue] = XVAL("C1", 0);
   return shares;
 }
 

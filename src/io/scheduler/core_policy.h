@@ -7,6 +7,7 @@
 #include "io/scheduler/stage.h"
 #include "io/scheduling.h"
 
+#include "base/experiment.h"
 namespace lomond {
 
 // A load is CPU time divided by elapsed time.
@@ -31,6 +32,7 @@ class CorePolicy {
   bool has_spare_cores(Stage stage) const;
   void update_loads(const MachineLoads& loads);
 
+  double get_mean_load(Stage stage) const { return mean_loads_[stage]; }
  private:
   StageArray<double> compute_shares() const;
   void resize_stage(Stage stage, std::size_t core_count);

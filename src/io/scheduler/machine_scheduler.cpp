@@ -17,6 +17,7 @@
 #include "io/scheduler/core_poller.h"
 #include "io/scheduler/cpu_times.h"
 
+#include "base/experiment.h"
 namespace lomond {
 namespace {
 
@@ -30,7 +31,9 @@ class MachineScheduler {
   void update_schedule() {
     policy_.update_loads(measure_loads());
     table_.has_spare_session_cores = policy_.has_spare_cores(Stage::kSession);
+    if (static int count = 0; ++count % 20 == 0 && get_trace()) { std::string text; for (int stage = 0; stage < 4; ++stage) text += fmt::format(" {:.1f}/{}", policy_.get_mean_load(Stage(stage)), policy_.get_cores(Stage(stage)).size()); fmt::print(stderr, "XCORES{}\n", text); }
     update_pollers();
+    publish_session_cores();
     for (const Stage stage : kServiceStages) pin_services(stage);
     confine_bulk_tasks();
   }
@@ -127,12 +130,19 @@ class MachineScheduler {
   void update_pollers() {
     stopping_pollers_ = std::exchange(pollers_, {});
     for (const Stage stage : kStepStages) {
+      if (stage == Stage::kVenue && XVAL("VPOLL", 1) == 0) continue;
       for (const int core : policy_.get_cores(stage)) {
         if (pollers_.insert(stopping_pollers_.extract({core, stage})).inserted) continue;
         pollers_[{core, stage}] = start_core_poller(core, stage, table_);
       }
     }
     for (auto& [key, poller] : stopping_pollers_) poller.request_stop();
+  }
+
+  void publish_session_cores() {
+    std::array<std::uint64_t, kMaxCoreCount / 64> words{};
+    for (const int core : policy_.get_cores(Stage::kSession)) words.at(core / 64) |= std::uint64_t{1} << core % 64;
+    std::ranges::copy(words, table_.session_cores.begin());
   }
 
   void pin_services(Stage stage) {
@@ -147,7 +157,7 @@ class MachineScheduler {
       if (task.stage != stage) continue;
       if (const int core = thread++->core; task.slot->core.exchange(core) != core) {
         set_thread_cores({core}, task.id);
-        set_thread_class(ThreadClass::kStep, task.id);
+        set_thread_class(stage == Stage::kVenue && XVAL("GU", 0) > 0 ? ThreadClass::kUrgent : ThreadClass::kStep, task.id);
       }
     }
   }

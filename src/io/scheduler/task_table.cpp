@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "io/scheduling.h"
 
+#include "base/experiment.h"
 namespace lomond {
 namespace {
 
@@ -23,7 +24,7 @@ std::size_t get_priority(double slack) {
 
 }  // namespace
 
-Duration get_move_delay(std::size_t priority) { return priority == 0 ? 80 * kMicrosecond : kMillisecond; }
+Duration get_move_delay(std::size_t priority) { return priority == 0 ? Duration(XVAL("MOVE", 80) * kMicrosecond) : kMillisecond; }
 
 ScheduledTask::ScheduledTask(TaskTable& table, Stage stage, pid_t task_id) : table_(table) {
   const pid_t owner_id = getpid();
@@ -32,7 +33,7 @@ ScheduledTask::ScheduledTask(TaskTable& table, Stage stage, pid_t task_id) : tab
   }
   TaskSlot& slot = table.slots[index_];
   slot.stage = stage;
-  slot.core = kNoCore;
+  slot.core = slot.home_core = kNoCore;
   slot.polling_time = 0;
   slot.task_id = task_id;
   for (TaskIndex count = table.slot_count; count <= index_;) table.slot_count.compare_exchange_weak(count, index_ + 1);
@@ -48,6 +49,7 @@ void ScheduledTask::grant_turn(double slack, Timestamp now) {
   const std::size_t priority = get_priority(slack);
   slot.move_time.store(now + get_move_delay(priority), std::memory_order_relaxed);
   slot.rank.store(now + static_cast<Duration>(std::clamp(slack, -1.0, 0.0) * kSecond), std::memory_order_relaxed);
+  trace(kXGrant, index_, priority);
   slot.turn_signal.count_change();
   if (slot.is_dispatched) table_.ready_sessions[priority][index_ / 64] |= std::uint64_t{1} << index_ % 64;
   // Otherwise the scheduler wakes the session when it clears is_dispatched.

@@ -12,6 +12,7 @@ namespace lomond {
 using TaskIndex = std::uint32_t;
 inline constexpr TaskIndex kMaxTaskCount = 1 << 16;
 inline constexpr std::size_t kPriorityCount = 4;
+inline constexpr std::size_t kMaxCoreCount = 1024;  // As in cpu_set_t.
 inline constexpr int kNoCore = -1;
 
 struct alignas(64) TaskSlot {
@@ -20,6 +21,7 @@ struct alignas(64) TaskSlot {
   std::atomic<Stage> stage;
   std::atomic<bool> is_dispatched;  // Its turns wait for a core of Stage::kSession.
   std::atomic<int> core;            // To which it is pinned, or kNoCore.
+  std::atomic<int> home_core;       // Which runs its next turn unless that is overdue, or kNoCore.
   Futex turn_signal;
   // Of the turn that is ready.
   std::atomic<Timestamp> move_time;    // From then on, any core may run it.
@@ -34,6 +36,9 @@ struct TaskTable {
   alignas(64) std::array<Bitmap, kPriorityCount> ready_sessions;
   alignas(64) std::atomic<TaskIndex> slot_count;  // Later slots have never been used.
   std::atomic<bool> has_spare_session_cores;      // A session that polls for its commit then delays no other for long.
+  std::array<std::atomic<std::uint64_t>, kMaxCoreCount / 64> session_cores;  // A bitmap.
+  // For each core, the last session that a SessionSpreader has given to it.
+  alignas(64) std::array<std::atomic<TaskIndex>, kMaxCoreCount> newest_sessions;
   std::array<TaskSlot, kMaxTaskCount> slots;
 };
 

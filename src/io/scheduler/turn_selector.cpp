@@ -22,6 +22,7 @@ void TurnSelector::visit_ready_sessions(std::size_t priority, GetMask get_mask, 
 }
 
 std::optional<TaskIndex> TurnSelector::take_session(Timestamp now) {
+  add_own_session(table_.newest_sessions[core_]);
   std::optional<TaskIndex> index = take_own_session(0);
   if (!index) index = take_overdue_session(0, now);
   for (std::size_t priority = 1; priority < kPriorityCount && !index; ++priority) index = take_own_session(priority);
@@ -36,7 +37,7 @@ std::optional<TaskIndex> TurnSelector::take_own_session(std::size_t priority) {
       priority, [this](TaskIndex word_index) { return own_sessions_[word_index]; },
       [&](TaskIndex index) {
         const TaskSlot& slot = table_.slots[index];
-        if (slot.core == core_) {
+        if (slot.home_core == core_) {
           first = std::min(first, {slot.rank, index});
         } else {
           own_sessions_[index / 64] &= ~get_bit(index);
@@ -52,7 +53,7 @@ std::optional<TaskIndex> TurnSelector::take_overdue_session(std::size_t priority
       priority, [](TaskIndex) { return UINT64_MAX; },
       [&](TaskIndex index) {
         const TaskSlot& slot = table_.slots[index];
-        first = std::min(first, {slot.core == kNoCore || slot.core == core_ ? 0 : slot.move_time.load(), index});
+        first = std::min(first, {slot.home_core == kNoCore || slot.home_core == core_ ? 0 : slot.move_time.load(), index});
       });
   if (first.first <= now) return claim_session(priority, first.second) ? std::optional(first.second) : std::nullopt;
   search_times_[priority] = std::min(first.first, now + get_move_delay(priority));
@@ -61,8 +62,11 @@ std::optional<TaskIndex> TurnSelector::take_overdue_session(std::size_t priority
 
 bool TurnSelector::claim_session(std::size_t priority, TaskIndex index) {
   if ((table_.ready_sessions[priority][index / 64].fetch_and(~get_bit(index)) & get_bit(index)) == 0) return false;
-  own_sessions_[index / 64] |= get_bit(index);
+  add_own_session(index);
+  table_.slots[index].home_core.store(core_, std::memory_order_relaxed);
   return true;
 }
+
+void TurnSelector::add_own_session(TaskIndex index) { own_sessions_[index / 64] |= get_bit(index); }
 
 }  // namespace lomond

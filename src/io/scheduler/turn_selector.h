@@ -13,13 +13,14 @@ class TurnSelector {
 
   // Removes a ready session. A turn on another core finds its caches cold, so a session moves only after its
   // move_time: an urgent one to a core without urgent sessions, and any other to a core without ready sessions. The
-  // caller must set the slot's core.
+  // caller must pin it.
   std::optional<TaskIndex> take_session(Timestamp now);
 
  private:
   std::optional<TaskIndex> take_own_session(std::size_t priority);
   std::optional<TaskIndex> take_overdue_session(std::size_t priority, Timestamp now);
   bool claim_session(std::size_t priority, TaskIndex index);
+  void add_own_session(TaskIndex index);
   template <typename GetMask, typename Visitor>
   void visit_ready_sessions(std::size_t priority, GetMask get_mask, Visitor visit) const;
 

@@ -35,6 +35,7 @@ class ChainWriter {
   void append_record(ByteSpan record) { append_records({&record, 1}); }
   void append_records(std::span<const ByteSpan> records) { writer_->append_records(records); }
   void append_seal() { writer_->append_seal(kFinalSeal); }
+  void x_first(bool v) { if (writer_) writer_->x_first = v; }
   void set_urgent(bool is_urgent) { writer_->set_urgent(is_urgent); }
 
   // The digests of the records start at 0 in each extent. `handler` is also called, without records, after a move.

@@ -4,6 +4,7 @@
 #include "journal/client/stream_writer.h"
 #include "journal/journal_intervals.h"
 
+#include "base/experiment.h"
 namespace lomond::journal {
 namespace {
 
@@ -71,6 +72,7 @@ void GroupClient::handle_reply(int replica_index, const Reply& reply) {
 
 void GroupClient::handle_flushes(int replica_index, const FlushReply& reply) {
   const Timestamp now = environment.get_time();
+  if (options_.standby_index) trace(kXAckRead, replica_index, reply.lengths.size());
   Timestamp first_send_time = kNever;
   acknowledgement_count += replica_index == standby_index_ ? 0 : 1;
   const auto is_urgent = [this](const FlushedLength& flush) {
@@ -78,6 +80,17 @@ void GroupClient::handle_flushes(int replica_index, const FlushReply& reply) {
     return position != writers_.end() && position->second->is_urgent_;
   };
   const bool has_urgent_writer = options_.has_shared_disk && std::ranges::any_of(reply.lengths, is_urgent);
+  if (XVAL("CF", 0) > 0 && has_urgent_writer) {
+    static std::vector<const FlushedLength*> later; later.clear();
+    for (auto next = reply.lengths.rbegin(); next != reply.lengths.rend(); ++next) {
+      const auto position = writers_.find(next->session_id);
+      if (position == writers_.end()) continue;
+      if (!position->second->is_urgent_) deferred_flushes_.emplace_back(replica_index, *next);
+      else if (!position->second->x_first) later.push_back(&*next);
+      else first_send_time = std::min(first_send_time, position->second->handle_flush(replica_index, *next, now));
+    }
+    for (auto* next : later) first_send_time = std::min(first_send_time, handle_flush(replica_index, *next, now));
+  } else
   // A round was held for its last records, so those are the most urgent.
   for (auto next = reply.lengths.rbegin(); next != reply.lengths.rend(); ++next) {
     if (has_urgent_writer && !is_urgent(*next)) {
@@ -143,6 +156,7 @@ void GroupClient::send_round() {
   if (is_hedging_ && environment.is_local(indices[1]) && standby_selector_.can_answer_first(waits, standby_index_))
     send_now(standby_index_);
   send_now(indices[1]);
+  if (part_ == RoundPart::kLast) trace(kXSent, standby_index_);
   if (!options_.standby_index || !defer_batch(get_waits(now), now)) send_appends(standby_index_, now);
 }
 
@@ -194,7 +208,7 @@ void GroupClient::send_appends(int replica_index, Timestamp now, RoundPart part)
     if (appends.empty() && !must_end_round()) break;
     message_part = part == RoundPart::kLast && !queues.unsent.empty() ? RoundPart::kPartial : part;
     // On a shared disk, each write of a direct client would delay the relay's round.
-    if (options_.has_shared_disk && !options_.standby_index) message_part = RoundPart::kDeferrable;
+    if (XVAL("DEFER", 1) > 0 && options_.has_shared_disk && !options_.standby_index) message_part = RoundPart::kDeferrable;
     queues.has_open_round = message_part == RoundPart::kPartial;
     ++message_count_;
     environment.send_request(replica_index, round_);

@@ -49,6 +49,7 @@ class StreamWriter final : public ClientSession {
   void set_commit_handler(std::function<void(const RecordBatch&)> handler) { on_commit_ = std::move(handler); }
 
   // On a shared disk, the other acknowledgements of a message that has an urgent writer's wait for the next wake-ups.
+  bool x_first = false;
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
 
   Phase get_phase() const { return phase_; }

@@ -7,12 +7,14 @@
 #include "base/log.h"
 #include "io/local_socket.h"
 #include "io/scheduler/busy_poller.h"
+#include "io/scheduler/session_spreader.h"
 #include "journal/client/journal_connections.h"
 #include "journal/relay/mailbox_relay.h"
 #include "journal/relay/relay_protocol.h"
 #include "journal/relay/tail_publisher.h"
 #include "journal/writer_epoch.h"
 
+#include "base/experiment.h"
 namespace lomond {
 
 using namespace journal;
@@ -81,6 +83,7 @@ class CommitRelay::Implementation final : RelayEnvironment {
     const MailboxIndex index =
         relay_.add_mailbox(*peer.mailbox->get_data<RelayMailbox>(), hello.stream, hello.epoch_number);
     peer.mailbox_index = index;
+    trace(kXMap, index, peer.task->get_index(), hello.stream[0] == 'l' ? 1 : hello.stream[0] == 's' ? 0 : 2);
     writers_.resize(std::max<std::size_t>(writers_.size(), index + 1));
     writers_[index] = &peer;
     return send_local_message(peer.socket, encode_value(OpenWriterReply{index, peer.task->get_index()}),
@@ -124,7 +127,17 @@ class CommitRelay::Implementation final : RelayEnvironment {
   }
 
   bool can_poll(MailboxIndex index) const override {
-    return tasks_.has_spare_session_cores && writers_[index]->task->get_slot().is_dispatched;
+    return XVAL("EARLY", 1) > 0 && (tasks_.has_spare_session_cores || XVAL("EARLY", 1) > 1) && writers_[index]->task->get_slot().is_dispatched;
+  }
+
+  void prepare_turns(std::span<const MailboxIndex> critical, std::span<const MailboxIndex> others) override {
+    const auto list_sessions = [this](std::span<const MailboxIndex> indices) {
+      std::vector<TaskIndex> sessions;
+      sessions.reserve(indices.size());
+      for (const MailboxIndex index : indices) sessions.push_back(writers_[index]->task->get_index());
+      return sessions;
+    };
+    spreader_.spread_sessions(list_sessions(critical), list_sessions(others));
   }
 
   double get_ahead_progress() const override { return config_.read_ahead_progress(); }
@@ -137,6 +150,7 @@ class CommitRelay::Implementation final : RelayEnvironment {
   FileDescriptor doorbell_file_ = create_memory_file(sizeof(RelayDoorbell));
   SharedMapping doorbell_{doorbell_file_.get(), true};
   BusyPoller poller_;
+  SessionSpreader spreader_{tasks_};
   TailPublisher tails_{config_.tail_size};
   std::map<int, Peer> peers_;   // By socket.
   std::vector<Peer*> writers_;  // By mailbox index.

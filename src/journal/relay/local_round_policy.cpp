@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/experiment.h"
 namespace lomond::journal {
 namespace {
 
@@ -27,13 +28,13 @@ constexpr Duration kMinFlightTimeout = 4 * kMillisecond;
 }  // namespace
 
 // A longer hold would cost the writers that wait more than it saves the one that is late.
-Duration LocalRoundPolicy::get_max_hold_duration() const { return std::min(kMaxHoldDuration, flight_duration_); }
+Duration LocalRoundPolicy::get_max_hold_duration() const { return std::min(Duration(1000 * XVAL("HOLD", 200)), flight_duration_); }
 
 void LocalRoundPolicy::add_record(Writer& writer, double progress, Timestamp now) {
   end_turn(writer);
   writer.update_progress(progress, kStepSizeSampleCount, now);
   // The turn of a writer that is not critical also includes its wait for those that are.
-  const bool is_short_turn = writer.turn_duration <= 2 * get_max_hold_duration();
+  const bool is_short_turn = writer.turn_duration <= 400000;
   writer.return_rate += ((is_short_turn ? 1 : 0) - writer.return_rate) / kMeanSampleCount;
   if (writer.progress == kBackgroundProgress) return background_writers_.push_back(&writer);
   waiting_writers_.push_back(&writer);
@@ -49,6 +50,11 @@ Timestamp LocalRoundPolicy::get_round_end_time() const {
   if (waiting_writers_.empty() && background_writers_.empty() && open_writers_.empty()) return kNever;
   if (has_real_time_record_) return 0;
   if (flight_record_count_ > 0) return flight_deadline_;
+  if (held_writer_count_ > 0 && XVAL("GRADE", 0) > 0) {
+    double share = 0;
+    for (const Writer* writer : urgent_writers_) if (writer->is_critical) share = std::max(share, writer->urgency);
+    return hold_deadline_ - Duration(get_max_hold_duration() * std::min(1., XVAL("GRADE", 0) * (1 - share)));
+  }
   return held_writer_count_ > 0 ? hold_deadline_ : 0;
 }
 
@@ -70,6 +76,7 @@ RoundPart LocalRoundPolicy::start_round(std::vector<Writer*>& writers, Timestamp
   open_record_count_ += writers.size();
   if (!is_complete) return RoundPart::kPartial;
 
+  trace(kXLast, open_writers_.size(), held_writer_count_, flight_record_count_ > 0, now);
   ++open_round_number_;
   flight_writers_.swap(open_writers_);
   open_writers_.clear();
@@ -100,17 +107,22 @@ void LocalRoundPolicy::select_critical_writers() {
   for (const Writer* writer : flight_writers_) max_urgency = std::max(max_urgency, get_urgency(writer));
   max_urgency = std::max(std::exchange(previous_max_urgency_, max_urgency), max_urgency);
   if (max_urgency == 0) return;
+  double x_crit = XVAL("CRIT", 0.8), x_urg = XVAL("URG", 0.5);
+  if (const std::size_t maxc = XVAL("MAXC", 0); maxc > 0 && flight_writers_.size() > maxc) {
+    static std::vector<double> v; v.clear(); for (const Writer* writer : flight_writers_) v.push_back(get_urgency(writer) / max_urgency);
+    std::ranges::nth_element(v, v.begin() + maxc, std::greater()); x_crit = std::max(x_crit, v[maxc]);
+  }
   for (Writer* writer : flight_writers_) {
     const double share = get_urgency(writer) / max_urgency;
-    if (share <= kUrgentShare) continue;
+    if (share <= x_urg) continue;
     writer->urgency = share;
     urgent_writers_.push_back(writer);
-    if (share <= kCriticalShare || std::exchange(writer->is_critical, true)) continue;
+    if (share <= x_crit || std::exchange(writer->is_critical, true)) continue;
     writer->hold_number = open_round_number_;
     ++held_writer_count_;
   }
   // The commits of the urgent writers show that the flight has ended. The relay handles the others while it waits.
-  if (urgent_writers_.empty()) return;
+  if (urgent_writers_.empty() || XVAL("FIRST", 1) == 0) return;
   for (Writer* writer : flight_writers_) {
     if (writer->urgency == 0) leave_round(*writer);
   }
@@ -129,6 +141,7 @@ void LocalRoundPolicy::handle_commit(Writer& writer, Timestamp now, Duration /*c
   if (!is_in_flight || flight_record_count_ > 0) return;
   const Duration duration = now - flight_start_time_;
   flight_duration_ += (duration - flight_duration_) / (flight_duration_ == 0 ? 1 : kMeanSampleCount);
+  trace(kXEnd, 0, 0, 0, now);
   hold_deadline_ = now + get_max_hold_duration();
 }
 

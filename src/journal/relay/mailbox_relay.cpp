@@ -7,6 +7,7 @@
 #include "journal/relay/remote_round_policy.h"
 #include "journal/store.h"
 
+#include "base/experiment.h"
 namespace lomond::journal {
 namespace {
 
@@ -121,6 +122,8 @@ void MailboxRelay::read_request(Client& client, Timestamp now) {
   if (client.state != State::kIdle || request == RelayRequest::kNone) return;
   ++event_count_;
   if (request == RelayRequest::kRecordEnd) {
+    if (client.mailbox.x_post != kNever) trace(kXWake, client.index, 0, 0, client.mailbox.x_wake), trace(kXPost, client.index, 0, 0, client.mailbox.x_post);
+    trace(kXReq, client.index, client.mailbox.payload_size, client.mailbox.x_post == kNever ? 2 : client.is_critical, now);
     client.state = State::kWaitingForRound;
     for (const std::size_t offset : {32, 96}) __builtin_prefetch(&client.mailbox.payload[offset]);
     client.group->policy->add_record(client, client.mailbox.progress, now);
@@ -175,9 +178,14 @@ void MailboxRelay::send_round(Group& group, Timestamp now) {
   if (part != RoundPart::kLast) return;
   group.policy->select_critical_writers();
   group.acknowledgement_count = group.client.acknowledgement_count;
+  critical_indices_.clear();
+  other_urgent_indices_.clear();
   for (RoundPolicy::Writer* writer : group.policy->get_urgent_writers()) {
-    if (auto& chain_writer = static_cast<Client*>(writer)->writer) chain_writer->set_urgent(true);
+    auto& client = static_cast<Client&>(*writer);
+    if (client.writer) client.writer->set_urgent(true), client.writer->x_first(writer->is_critical && XVAL("CF", 0) > 0);
+    (client.is_critical ? critical_indices_ : other_urgent_indices_).push_back(client.index);
   }
+  if (XVAL("SPREAD", 1) > 0) environment_.prepare_turns(critical_indices_, other_urgent_indices_);
 }
 
 // The disk flushes the two logs one after the other. During the second flush, the critical writers get their cores.
@@ -211,10 +219,10 @@ void MailboxRelay::queue_reply(Client& client) {
 }
 
 void MailboxRelay::send_reply(Client& client) {
-  ++event_count_;
+  ++event_count_; if (client.is_critical) trace(kXReply, client.index, client.has_early_turn);
   client.state = State::kIdle;
   client.mailbox.status = client.writer ? client.writer->get_status() : StreamWriter::Status();
-  client.mailbox.commit_time = client.commit_time;
+  client.mailbox.commit_time = client.commit_time; client.mailbox.x_critical = client.is_critical;
   client.mailbox.request.store(RelayRequest::kNone, std::memory_order_release);
   // A writer clears its flag before it looks for the reply again, so either it sees the reply or it is woken.
   if (std::exchange(client.has_early_turn, false) && client.mailbox.has_early_turn.exchange(false)) return;

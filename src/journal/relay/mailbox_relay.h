@@ -21,6 +21,8 @@ class RelayEnvironment {
   virtual void wake_writer(MailboxIndex index, double slack) = 0;
   // Whether the writer's turns run on reserved cores that have time to spare for polling.
   virtual bool can_poll(MailboxIndex index) const = 0;
+  // The round in flight has these urgent writers, whose next turns start together. The next waits for the critical ones.
+  virtual void prepare_turns(std::span<const MailboxIndex> /*critical*/, std::span<const MailboxIndex> /*others*/) {}
   // The run does not wait for a writer with at least this progress. Returns 0 if it is unknown.
   virtual double get_ahead_progress() const = 0;
 };
@@ -85,6 +87,8 @@ class MailboxRelay {
   std::vector<std::unique_ptr<Group>> groups_;
   std::vector<std::unique_ptr<Client>> clients_;  // By index; null if it is free.
   std::vector<RoundPolicy::Writer*> round_;
+  std::vector<MailboxIndex> critical_indices_;
+  std::vector<MailboxIndex> other_urgent_indices_;
   std::vector<Client*> committed_clients_;  // Since the last pass.
   std::vector<Client*> replies_;            // Sorted, with the least progress last.
   // The least progress among the requests of the current period, and of the previous one.

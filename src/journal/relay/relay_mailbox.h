@@ -6,6 +6,7 @@
 
 #include "journal/client/stream_writer.h"
 
+#include "base/experiment.h"
 namespace lomond::journal {
 
 using MailboxIndex = std::uint32_t;
@@ -22,6 +23,7 @@ struct RelayMailbox {
   std::atomic<bool> has_early_turn;
   std::atomic<std::uint16_t> payload_size;
   std::atomic<double> progress;  // See RoundPolicy.
+  Timestamp x_wake, x_post; bool x_critical;
   StreamWriter::Status status;
   Timestamp round_time;   // With a reply: when the record left the relay,
   Timestamp commit_time;  // and when the relay learnt of its commit.

@@ -14,6 +14,7 @@
 #include "journal/relay/stream_tail.h"
 #include "journal/writer_epoch.h"
 
+#include "base/experiment.h"
 namespace lomond {
 namespace {
 
@@ -49,6 +50,7 @@ class MailboxClient {
     while (faults_.is_send_blocked || faults_.is_receive_blocked) sleep_for(kMaxRelayRetryDelay);
     append_time_ =
         request == RelayRequest::kRecordEnd && progress != kBackgroundProgress ? get_monotonic_time() : kNever;
+    mailbox_.x_post = append_time_, mailbox_.x_wake = x_wake_;
     mailbox_.post_request(request, payload, progress);
     if (doorbell_.announce_request(open_reply_.mailbox_index, progress)) eventfd_write(wakeup_.get(), 1);
   }
@@ -66,6 +68,7 @@ class MailboxClient {
       doorbell_.announce_request(open_reply_.mailbox_index, kRealTimeProgress);
       eventfd_write(wakeup_.get(), 1);
     }
+    x_wake_ = get_monotonic_time(); x_task = open_reply_.task_index; x_critical = mailbox_.x_critical;
     record_commit({append_time_, mailbox_.round_time, mailbox_.commit_time, wait_time});
     return mailbox_.status;
   }
@@ -83,6 +86,7 @@ class MailboxClient {
   }
 
   FileDescriptor socket_;
+  Timestamp x_wake_ = 1;
   OpenWriterReply open_reply_;
   const Futex& turn_signal_;
   SharedMapping mailbox_mapping_;

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/planted_bug.h"
 
+#include "base/experiment.h"
 namespace lomond::journal {
 
 Replica::Replica(int replica_index, std::uint64_t incarnation, Storage& storage, ReplicaNetwork& network,
@@ -60,6 +61,7 @@ void Replica::handle_disconnect(ConnectionId connection_id) {
 }
 
 void Replica::finish_batch() {
+  are_lengths_sent_ = false;
   if (!storage_.is_repaired()) {
     if (!has_both_reports()) return;
     repair_storage();
@@ -79,6 +81,12 @@ void Replica::flush_changes() {
   const LogWrite log_write = std::exchange(requested_write_, std::nullopt)
                                  .value_or(tick_ < open_round_end_tick_ ? LogWrite::kDeferred : LogWrite::kBySize);
   storage_.flush_changes(log_write, [this] {
+    if (x_want_snapshot) {
+      std::vector<std::pair<ConnectionId, Reply>> replies;
+      if (has_only_appends_) for (const ConnectionId id : appending_client_ids_) replies.emplace_back(id, clients_.at(id).appended_lengths);
+      x_early = [this, replies = std::move(replies), early = has_only_appends_] { for (auto& [id, reply] : replies) network_.send_reply(id, reply); are_lengths_sent_ = early; };
+      return;
+    }
     if (!has_only_appends_) return;
     for (const ConnectionId id : appending_client_ids_) network_.send_reply(id, clients_.at(id).appended_lengths);
     are_lengths_sent_ = true;
@@ -173,12 +181,15 @@ void Replica::handle_message(ConnectionId connection_id, const AdoptRequest& req
 }
 
 void Replica::handle_message(ConnectionId connection_id, const RoundRequest& request) {
+  if (request.part == RoundPart::kLast) trace(kXRead, x_replica, request.appends.size());
   const Client& client = clients_[connection_id];
   // Each append touches other memory. Short loops overlap those cache misses.
+  const bool x_prefetch = XVAL("PRE", 1) > 0;
   round_streams_.clear();
   for (const Append& append : request.appends) round_streams_.push_back(find_written_stream(client, append.session_id));
   for (const Stream* stream : round_streams_) {
     if (stream == nullptr) continue;
+    if (!x_prefetch) break;
     stream->stored.log.prefetch_tail();
     for (std::size_t offset = 0; offset < sizeof(StoredStream); offset += 64)
       __builtin_prefetch(reinterpret_cast<const char*>(&stream->stored) + offset, 1);

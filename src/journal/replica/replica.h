@@ -59,7 +59,7 @@ class Replica {
   void finish_batch();
   // Must be called kReplicaTickPeriod after is_tick_needed becomes true.
   void handle_tick();
-  bool is_tick_needed() const;
+  bool is_tick_needed() const; void x_reset() { are_lengths_sent_ = false; }
   // Sends the peers the reports that would wait for kGossipPeriodTicks, with the current batch.
   void report_progress();
 

@@ -1,5 +1,7 @@
 #include "journal/replica/replica_server.h"
 
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include "base/log.h"
 #include "io/network/server_key.h"
 #include "journal/journal_intervals.h"
@@ -9,6 +11,7 @@
 #include "journal/storage/thread_task_runner.h"
 #include "journal/writer_epoch.h"
 
+#include "base/experiment.h"
 namespace lomond {
 
 using namespace journal;
@@ -46,6 +49,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
 
   void shut_down() {
     if (std::exchange(is_shut_down_, true)) return;
+    x_reap(1);
     tasks_.finish_tasks();
     if (storage_.value().is_repaired()) storage_->shut_down();
   }
@@ -71,14 +75,26 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     disk_.open_for_writing(config_.drop_unflushed_writes);
   }
 
+  void x_reap(int min) {
+    io_event e; timespec t{min, 0};
+    if (!x_submitted || syscall(SYS_io_getevents, x_context, min, 1, &e, &t) != 1) return;
+    if (e.res != x_size) std::abort();
+    trace(kXWritten, x_replica, x_size, 1); x_done(); replica_->x_reset(); schedule_batch();
+  }
+
   void start_replica() {
+    x_replica = config_.replica_index, is_relay_thread = true; pthread_setname_np(pthread_self(), x_replica == 2 ? "lomond-standby" : "lomond-replica");
+    if (get_experiment("HASAIO", 0) > 0) {
+      syscall(SYS_io_setup, 4, &x_context); x_eventfd = eventfd(0, EFD_NONBLOCK);
+      loop_.watch_descriptor(x_eventfd, EPOLLIN | EPOLLET, [this](std::uint32_t) { x_reap(0); });
+    }
     if (const auto& damage = storage_->get_damage()) log_error("{}; recovering from the peers", *damage);
     replica_.emplace(
         config_.replica_index, choose_epoch_number(), *storage_, static_cast<ReplicaNetwork&>(*this),
         FileLoss{config_.has_lost_files, config_.has_damaged_log, config_.has_run_records, config_.rebuild_number});
     server_.emplace(
         loop_, std::move(listening_socket_), derive_replica_key(config_.replica_index),
-        [this](ConnectionId id, ByteSpan frame) { deliver_event(&Replica::handle_request, id, decode_request(frame)); },
+        [this](ConnectionId id, ByteSpan frame) { XBusy busy{2}; const auto request = decode_request(frame); if (auto* r = std::get_if<RoundRequest>(&request)) busy.kind = r->part == RoundPart::kDeferrable; deliver_event(&Replica::handle_request, id, request); },
         [this](ConnectionId id) {
           gossip_backlogs_.erase(id);
           deliver_event(&Replica::handle_disconnect, id);
@@ -89,7 +105,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
       peers_[index].emplace(
           loop_, config_.replicas[index], derive_replica_key(index),
           [this, index] { deliver_event(&Replica::handle_peer_connect, index); },
-          [this, index](ByteSpan frame) { deliver_event(&Replica::handle_peer_reply, index, decode_reply(frame)); },
+          [this, index](ByteSpan frame) { XBusy busy{3}; deliver_event(&Replica::handle_peer_reply, index, decode_reply(frame)); },
           [this, index] { deliver_event(&Replica::handle_peer_disconnect, index); });
     }
   }
@@ -108,6 +124,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
   // Only timers call this, so no channel can swallow the Error of a failed write.
   void run_step(void (Replica::*step)()) {
     if (is_shut_down_) return;
+    XBusy busy{step == &Replica::handle_tick ? 4 : 5};
     (*replica_.*step)();
     if (replica_->is_tick_needed() && !tick_timer_.is_scheduled()) tick_timer_.schedule_once(kReplicaTickPeriod);
   }
@@ -119,6 +136,7 @@ class ReplicaServer::Implementation final : ReplicaNetwork {
     const auto* transfer = std::get_if<TransferReply>(&reply);
     if (transfer != nullptr && transfer->is_forwarded && channel->get_backlog_size() > kMaxForwardingBacklogSize)
       return;
+    if (std::holds_alternative<FlushReply>(reply)) trace(kXAck, x_replica);
     send_message(channel, reply);
     // Acknowledgements go first. Each reply to a reader may be large, and wakes a process.
     if (std::holds_alternative<FlushReply>(reply)) channel->flush_output();

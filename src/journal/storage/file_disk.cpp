@@ -15,6 +15,7 @@
 #include "io/injected_faults.h"
 #include "io/process.h"
 
+#include "base/experiment.h"
 namespace lomond::journal {
 namespace {
 
@@ -208,7 +209,7 @@ ByteSpan FileDisk::copy_to_direct_buffer(ByteSpan bytes) {
 
 void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
   const ScopedWait wait = report_wait(file);
-  check_guarded_directory();
+  { XBusy busy{8}; if (!is_log_file(file) || XVAL("GUARD", 1) > 0) check_guarded_directory(); }
   if (file == kSalvageFile && !write_descriptors_[file].is_open()) {
     check_directory_path();
     write_descriptors_[file] = open_file(paths_[file], O_WRONLY | O_CREAT);
@@ -218,11 +219,20 @@ void FileDisk::write_bytes(FileId file, std::uint64_t offset, ByteSpan bytes) {
   if (is_log_file(file)) bytes = copy_to_direct_buffer(bytes);
   const Duration flush_delay = get_injected_faults().flush_delay_ns;
   if (drop_unflushed_writes_) sleep_for(flush_delay);
-  write_at_offset(write_descriptors_[file], paths_[file], offset, bytes);
+  if (!is_log_file(file)) trace(kXSeg, x_replica, bytes.size()); else trace(kXWrite, x_replica, bytes.size(), is_relay_thread);
+  if (x_async) {
+    XBusy busy{9};
+    iocb b{}; b.aio_lio_opcode = IOCB_CMD_PWRITE; b.aio_fildes = write_descriptors_[file].get(); b.aio_buf = (unsigned long)bytes.data(); b.aio_nbytes = x_size = bytes.size(); b.aio_offset = offset; b.aio_flags = IOCB_FLAG_RESFD; b.aio_resfd = x_eventfd;
+    iocb* list = &b; if (syscall(SYS_io_submit, x_context, 1, &list) != 1) throw_system_error("io_submit");
+    x_submitted = true; return;
+  }
+  { XBusy busy{9}; write_at_offset(write_descriptors_[file], paths_[file], offset, bytes); }
+  if (is_log_file(file)) trace(kXWritten, x_replica, bytes.size(), is_relay_thread);
   if (is_log_file(file)) {
     log_sizes_->record_write(file, offset, bytes);
   } else {
     flush_data(write_descriptors_[file], paths_[file]);
+    trace(kXSegEnd, x_replica);
   }
   if (!drop_unflushed_writes_) sleep_for(flush_delay);
 }
@@ -232,6 +242,7 @@ void FileDisk::start_writeback(std::uint64_t offset, ByteSpan bytes) {
   check_guarded_directory();
   const FileDescriptor& file = write_descriptors_[kSegmentFile];
   write_at_offset(file, paths_[kSegmentFile], offset, bytes);
+  trace(kXSeg, x_replica, bytes.size(), 1);
   // The next fdatasync reports a failure.
   sync_file_range(file.get(), static_cast<off_t>(offset), std::ssize(bytes), SYNC_FILE_RANGE_WRITE);
 }

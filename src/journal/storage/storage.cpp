@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "journal/storage/disk_scanner.h"
 
+#include "base/experiment.h"
 namespace lomond::journal {
 namespace {
 // Bulk streams never fill the log, so this many log files' worth of segments also cause a checkpoint.
@@ -172,7 +173,7 @@ void Storage::write_segments(SegmentWrite& write) {
     // the parts.
     if (frames.size() >= limits_.segment_write_size || &queued == &write.segments.back()) {
       disk_.write_bytes(kSegmentFile, segment_file_size_, frames);
-    } else if (frames.size() >= limits_.writeback_size && !write.has_bulk_segment) {
+    } else if (XVAL("WB", 1) > 0 && frames.size() >= limits_.writeback_size && !write.has_bulk_segment) {
       disk_.start_writeback(segment_file_size_, frames);
     } else {
       continue;

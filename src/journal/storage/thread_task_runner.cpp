@@ -5,6 +5,7 @@
 #include "io/scheduler/task_table.h"
 #include "io/scheduling.h"
 
+#include "base/experiment.h"
 namespace lomond::journal {
 
 ThreadTaskRunner::ThreadTaskRunner(EventLoop& loop, EventLoop::Callback on_completion)
@@ -46,6 +47,7 @@ void ThreadTaskRunner::finish_tasks() {
 }
 
 void ThreadTaskRunner::run_tasks(Worker& worker) {
+  pthread_setname_np(pthread_self(), "lomond-storage");
   if (&worker == &workers_[kLogQueue]) {
     join_service_stage(Stage::kCommit);
   } else {
@@ -83,6 +85,7 @@ void ThreadTaskRunner::post_completion(Completion completion) {
 }
 
 void ThreadTaskRunner::run_completions() {
+  XBusy busy{7};
   std::unique_lock lock(mutex_);
   const std::vector<Completion> completions = std::exchange(completions_, {});
   lock.unlock();

@@ -8,6 +8,7 @@
 #include "base/profiling/commit_hops.h"
 #include "journal/storage/logged_update.h"
 
+#include "base/experiment.h"
 namespace lomond::journal {
 namespace {
 constexpr std::size_t kMaxLogGrowth = 1 << 20;
@@ -29,10 +30,19 @@ void WriteAheadLog::submit_updates(LogWrite log_write, const std::function<void(
   const bool has_waiting_task = !queued_.states.empty();
   queue_updates();
   lock.unlock();
-  if (is_blocking) {
+  if (x_submitted) return;
+  if (is_blocking && log_write == LogWrite::kBlocking && x_context && XVAL("AIO", 0) > 0 && offset_ > 0 && queued_.generation == writing_.generation && offset_ + queued_.updates.size() + 8192 < file_sizes_[writing_.generation % 2]) {
+    x_async = true; const TaskRunner::Completion report = write_queued_updates(); x_async = false;
+    x_want_snapshot = true; on_durable(); x_want_snapshot = false;
+    x_done = [this, report] {
+      x_submitted = false; x_early(); XBusy busy{6}; report();
+      if (!queued_.states.empty()) tasks_.start_task(kLogQueue, [this] { return write_queued_updates(); });
+    };
+  } else if (is_blocking) {
     if (on_durable && is_bug_planted("acknowledge_before_blocking_write")) on_durable();
     const TaskRunner::Completion report_flush = write_queued_updates();
     if (on_durable) on_durable();
+    XBusy busy{6};
     report_flush();
   } else if (!has_waiting_task) {
     tasks_.start_task(kLogQueue, [this] { return write_queued_updates(); });

@@ -6,6 +6,7 @@
 #include "roles/gateway/strategy_gateway.h"
 #include "roles/node/coordinator_client.h"
 
+#include "base/experiment.h"
 namespace lomond {
 namespace {
 
@@ -14,6 +15,7 @@ constexpr std::size_t kCoresPerGatewayThread = 8;
 
 std::size_t choose_gateway_thread_count(const NodeContext& context) {
   if (context.get_record().kind == RunKind::kServe) return 1;
+  if (get_experiment("GT", 0) > 0) return get_experiment("GT", 0);
   const auto get_address = [&](std::uint32_t index) {
     return context.get_directory().get_resolver(Role::kGateway, index)().address;
   };

@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "roles/node/feed_network.h"
 
+#include "base/experiment.h"
 namespace lomond {
 namespace {
 // The worker may share a core with a thousand processes.
@@ -65,7 +66,7 @@ void StrategyGateway::handle_login(OrderSession& session, const soupbintcp::Logi
     soupbintcp::append_login_rejected(session.connection->get_output(), soupbintcp::kNotAuthorized);
     throw Error("invalid credentials");
   }
-  session.login_timeout->cancel();
+  session.login_timeout->cancel(); session.x_index = *strategy_index;
   session.routing.emplace(router_, std::bind_front(handle_reply, std::ref(session)));
   const SessionConfig& config = record.spec.strategies[*strategy_index].live;
   // An independent host soon leaves the engines' window.
@@ -75,7 +76,7 @@ void StrategyGateway::handle_login(OrderSession& session, const soupbintcp::Logi
 }
 
 void StrategyGateway::begin_exchange(OrderSession& session) {
-  RequestParser& request = session.request;
+  RequestParser& request = session.request; trace(kXGwRecv, session.x_index, get_monotonic_time() - loop_.get_time()); x_slow = session.x_index + 1;
   session.digest = digest_orders(request.orders);
   clock_policy_.stamp_arrivals(clock_, request.orders, request.watermark);
   try {
@@ -116,7 +117,7 @@ void StrategyGateway::send_reply_part(OrderSession& session) {
   session.is_exchanging = false;
   session.request.clear_request();
   // The loop would send it only after all other requests of its pass.
-  session.connection->flush_output();
+  session.connection->flush_output(); trace(kXGwReply, session.x_index, !session.reply->state.empty(), x_slow != session.x_index + 1);
 }
 
 }  // namespace lomond

@@ -33,6 +33,7 @@ class StrategyGateway {
     const ExchangeReply* reply = nullptr;
     std::span<const Report> unsent_reports;
     std::uint64_t reply_count = 0;
+    int x_index = 0;
     bool is_exchanging = false;
   };
 

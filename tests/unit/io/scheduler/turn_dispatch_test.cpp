@@ -16,7 +16,7 @@ class TurnDispatchTest : public testing::Test {
   ScheduledTask& add_session(int core) {
     ScheduledTask& session = sessions_.emplace_back(table_, Stage::kSession);
     table_.slots[session.get_index()].is_dispatched = true;
-    table_.slots[session.get_index()].core = core;
+    table_.slots[session.get_index()].home_core = core;
     return session;
   }
 
