@@ -9,7 +9,7 @@ Per 100 rounds, 31 critical records were over 200 us late because their request 
 
 A gateway thread needs 19 us for a request, but the request waited for a median of 53 us, and 2.8 ms at p99. The likely cause is that the sessions with few steps all run when the window advances.
 
-All figures below are of that command, without predictors. *Phases* are as in early-turns.md, and their switches are not in the history. **Most VMs were disturbed**, with up to 170 s of steal time in a run,
+All figures below are of that command, without predictors. *Phases* are as in early-turns.md, and commits 2c8d791c and 30a4340d have their switches. **Most VMs were disturbed**, with up to 170 s of steal time in a run,
 and the probe took 274 to 722 s. So the comparisons are of counts and of hops, and **no gain is shown in whole runs**.
 
 ## Gateways serve by deadline
