@@ -108,3 +108,7 @@ The build was c9ded242, on another VM. It had the two [changes of the scheduler]
 | Verdicts after the last seal | 6 |
 
 No full night ran on 32 cores after the removal. For a fifth of a night, the builds with and without those changes took 43.4 and 44.0 s.
+
+## An attempt to repeat the night on 32 cores
+
+At 5e8880ed, without the removed scheduling rule, the tape's generation and the night together exceeded the 480 s that they were given. That VM's cores ran for 4,144 s and waited 7,977 s for their server, so the attempt gives no figure.
