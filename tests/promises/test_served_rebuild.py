@@ -161,6 +161,20 @@ def check_schedule(network, inject_faults, group_count=1):
         return cluster.finish_and_check()
 
 
+def halt_sessions(network, group_count=1):
+    """Loses a gateway and two replicas, which then return. Returns the cluster and the halted sessions' names."""
+    clusters = []
+
+    def inject_faults(cluster):
+        clusters.append(cluster)
+        cluster.lose_two_replicas(random.Random(1), lag_seconds=0.4, kills_gateway=True, second_fault="none")
+
+    violations, halted_names = check_schedule(network, inject_faults, group_count)
+    assert violations == [] and halted_names
+    [cluster] = clusters
+    return cluster, halted_names
+
+
 @pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + int(os.environ.get("LOMOND_SEED_COUNT", 1))))
 def test_random_schedule(network, seed):
     def inject_faults(cluster):
@@ -184,15 +198,7 @@ def test_sessions_halt_if_only_their_lost_gateway_had_the_last_commits(network):
 # The abandoned disks of another group lead to the session's halted copy.
 @pytest.mark.parametrize("group_count", [1, 2])
 def test_export_of_a_halted_session_has_the_messages_on_disks_that_return(network, group_count):
-    clusters = []
-
-    def inject_faults(cluster):
-        clusters.append(cluster)
-        cluster.lose_two_replicas(random.Random(1), lag_seconds=0.4, kills_gateway=True, second_fault="none")
-
-    violations, halted_names = check_schedule(network, inject_faults, group_count)
-    assert violations == [] and halted_names
-    [cluster] = clusters
+    cluster, halted_names = halt_sessions(network, group_count)
     for client in cluster.clients:
         if client.username in halted_names:
             export = export_stream(cluster.venue.output_directory, "live", "reports", client.username,
